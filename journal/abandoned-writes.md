@@ -29,11 +29,14 @@ socket of a paused gateway arrives only afterwards, so it counts as held before 
 
 ## Rule 2: a closed presigned upload is stored
 
-Built as proposed, with the first 12 characters of the signature in the object's hidden metadata. Signature Version 2, boto3's default, has no
-signing time. Its earliest possible one, 7 days before the expiry, would discard every overwrite of a recent object. So the silence of the connection stands in,
-which is the evidence that the reproduced loss of presigned PUTs behind HAProxy had.
+We first built the proposal: cancel only if the key has a version of another signature, dated after this one. For Signature Version 2, boto3's default, which has no
+date, the silence of the connection stood in. An independent model-run test lost acknowledged writes with curl, which had timed out and closed: 8 of 8 with version 2 and a paused
+gateway, 4 of 4 behind an HAProxy that redispatched, and 8 of 8 if the later write used the same URL. Release 0.3.0 lost none.
 
-The rule discards the second of two closed uploads whose URLs were both signed before the first. Release 0.3.0 stores that for ffmpeg, so its `User-Agent`
+So a closed upload now replaces a version only if that is dated before the signature, is 15 minutes old, or is itself a closed upload, which hidden metadata records.
+Where both readings are possible, the acknowledged write wins over the one that nobody waited for.
+
+The rule still discards a deliberately closed upload over a recent acknowledged write, if its URL is older or has version 2. Release 0.3.0 stores that for ffmpeg, so its `User-Agent`
 and `Icy-MetaData` stay in the client table. The recognition by the order of headers is gone: the uploads that needed it are now stored by this rule.
 
 ## Rule 3: a retry cancels its earlier attempts

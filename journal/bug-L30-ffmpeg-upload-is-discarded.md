@@ -47,4 +47,4 @@ A gateway that decides from its input is wrong in one of them. We keep B, becaus
 ## The signature's date
 
 That argument missed one fact: an upload is not sent before it is signed. A closed presigned upload is now [stored for every client](abandoned-writes.md#rule-2-a-closed-presigned-upload-is-stored),
-unless its key was written after the signature. Tests: `ClosedUploadTest` and `test_presigned_upload_is_stored_although_its_client_closes`.
+unless its key has a recent acknowledged write from after the signature. Tests: `ClosedUploadTest` and `test_presigned_upload_is_stored_although_its_client_closes`.

@@ -278,7 +278,7 @@ def run_proxy(gateway_url: str, log_path: Path) -> Iterator[str]:
         configuration.write_text(
             "global\n maxconn 100\n nbthread 1\n"
             "listen s3\n mode http\n timeout connect 1m\n timeout client 1m\n timeout server 1m\n"
-            " log stdout format raw local0\n log-format request=%rt\n"
+            " log stdout format raw local0\n log-format request=%rt,%ST,%ts\n"
             f" bind fd@{listener.fileno()}\n"
             f" server gw2 {gateway.netloc} {'ssl verify none' * (gateway.scheme == 'https')}\n"
         )
@@ -366,7 +366,8 @@ def test_presigned_upload_is_stored_although_its_client_closes(
 ) -> None:
     cluster = start_cluster("--gateways=2", *flags)
     objects = cluster.create_objects()
-    objects.put_object("key", KIB)
+    if kind != "version-2":  # That states no signing time.
+        objects.put_object("key", KIB)
     parameters = {"Bucket": objects.bucket, "Key": "key"}
     prefix = suffix = ""
     if kind == "form":
@@ -390,10 +391,9 @@ def test_presigned_upload_is_stored_although_its_client_closes(
     for content in ("first", "second"):
         assert upload_content(content) in (200, 204)
         assert objects.read_object("key") == content.encode()
-    if kind != "version-2":  # That states no signing time.
-        objects.delete_object("key")
-        assert upload_content("abandoned") == 400
-        objects.verify_objects()
+    objects.delete_object("key")
+    assert upload_content("abandoned") == 400
+    objects.verify_objects()
 
 
 def test_requests_succeed_after_a_pause_that_exceeds_their_timeouts(

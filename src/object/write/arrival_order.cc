@@ -66,7 +66,10 @@ Task<Result<HistorySummary>> query_history(ClusterConnection& connection, const 
 bool is_dated_later(Runtime& runtime, const Tag& tag, TimePoint arrival_time) {
   const WallTime max_date =
       runtime.get_wall_time() - (runtime.get_time() - arrival_time) + kMaxPromptWriteAge;
-  return std::cmp_greater(get_time_bound_ms(tag), max_date.time_since_epoch() / 1ms);
+  // A tag revision keeps the date of its base, so only its id shows when it was written.
+  const std::uint64_t time_ms =
+      std::max(get_time_bound_ms(tag), tag.get_record_id().timestamp_us / 1000);
+  return std::cmp_greater(time_ms, max_date.time_since_epoch() / 1ms);
 }
 
 }  // namespace

@@ -11,8 +11,8 @@ constexpr Duration kHalfCloseTimeout = 1s;
 // descheduled virtual CPU has processed late.
 constexpr Duration kInputAgeResolution = 10ms;
 constexpr Duration kMaxInputAgeError = 250ms;
-// This prefix tells signatures apart, and authorizes nothing.
-constexpr std::size_t kSignatureIdSize = 12;
+// The longest delay of a request that a signed header allows, and about that of TCP's retries.
+constexpr Duration kMaxUploadDelay = kMaxClockSkew;
 
 Failure make_close_error() {
   return make_error(ErrorCode::kConnectionLost,
@@ -24,22 +24,23 @@ Failure make_close_error() {
 void WriteRequester::begin_write(const Authorization& authorization, bool writes_keys) {
   writes_keys_ = writes_keys;
   attempt_tracker_.parse_attempt(request_, authorization.access_key_id, start_time_);
-  if (!authorization.is_presigned) return;
-  signature_id_ = authorization.signature.substr(0, kSignatureIdSize);
-  signing_time_ = parse_amz_date(authorization.timestamp);
+  is_presigned_ = authorization.is_presigned;
+  if (is_presigned_) signing_time_ = parse_amz_date(authorization.timestamp);
 }
 
-void WriteRequester::begin_upload(const ObjectKey& key, Metadata& metadata) {
-  if (signature_id_.empty()) return;
-  upload_key_ = std::make_unique<ObjectKey>(key);
-  metadata[kSignatureField] = signature_id_;
+void WriteRequester::begin_upload(const ObjectKey& key) {
+  if (is_presigned_) upload_key_ = std::make_unique<ObjectKey>(key);
+}
+
+void WriteRequester::mark_closed_upload(Metadata& metadata) const {
+  if (upload_key_ && exchange_.detect_hang_up()) metadata[kUnacknowledgedField] = "1";
 }
 
 // The result before the end of the body only saves work.
 bool WriteRequester::detect_close() const {
-  const bool is_closed =
-      arrival_ ? exchange_.detect_hang_up()
-               : signature_id_.empty() && exchange_.get_hang_up_age() > kHalfCloseTimeout;
+  const bool is_closed = arrival_
+                             ? exchange_.detect_hang_up()
+                             : !is_presigned_ && exchange_.get_hang_up_age() > kHalfCloseTimeout;
   return is_closed && !find_client_profile(request_).closes_after_request;
 }
 
@@ -86,23 +87,20 @@ Task<Status> WriteRequester::check_cancellation() {
 }
 
 // A partition delivers an abandoned upload together with its close, just as a client does that
-// reads no response. The upload was not sent before it was signed, so it undoes nothing older.
+// reads no response. So it replaces only a version that precedes it, or that no client waited for.
 Task<Status> WriteRequester::check_closed_upload() {
   const Result<std::optional<Version>> version =
       co_await backend_.get_object_client().get_highest_version(*upload_key_);
   DODECA_CO_RETURN_IF_ERROR(version);
   if (!*version) co_return {};
   const ObjectAttributes& attributes = (*version)->attributes;
-  const auto signature_id = attributes.metadata.find(kSignatureField);
-  if (signature_id != attributes.metadata.end() && signature_id->second == signature_id_) {
+  const Duration max_age =
+      runtime_.get_time() - exchange_.estimate_min_send_time() + kMaxUploadDelay;
+  if (attributes.metadata.contains(kUnacknowledgedField) ||
+      attributes.modification_time < runtime_.get_wall_time() - max_age ||
+      (signing_time_ && truncate_to_seconds(attributes.modification_time) <= *signing_time_)) {
     co_return {};
   }
-  // Without a signing time, only a silence of the connection shows a delay.
-  const Duration max_age = runtime_.get_time() - exchange_.estimate_min_send_time();
-  const bool is_later = signing_time_
-                            ? truncate_to_seconds(attributes.modification_time) > *signing_time_
-                            : attributes.modification_time > runtime_.get_wall_time() - max_age;
-  if (!is_later) co_return {};
   co_return make_close_error();
 }
 

@@ -22,9 +22,11 @@ class WriteRequester final : public Requester {
   // Call for a write, after its authentication. `writes_keys` is false for a change of a bucket.
   void begin_write(const Authorization& authorization, bool writes_keys);
   AttemptTracker& get_attempt_tracker() { return attempt_tracker_; }
-  // Declares that the body is the content of `key`, which gets `metadata`. If the request is
-  // presigned, a close after the body then cancels it only if the key was written meanwhile.
-  void begin_upload(const ObjectKey& key, Metadata& metadata);
+  // Declares that the body is the content of `key`. If the request is presigned, a close after the
+  // body then cancels it only if it might undo an acknowledged write.
+  void begin_upload(const ObjectKey& key);
+  // Call after finish_request, with the metadata of that upload.
+  void mark_closed_upload(Metadata& metadata) const;
 
   // Fails for a write whose client has closed the connection.
   Status check_connection() const;
@@ -38,7 +40,6 @@ class WriteRequester final : public Requester {
  private:
   bool detect_close() const;
   std::optional<Duration> get_header_age() const;
-  // Fails if the upload's key has a version of another signature, from after this signature.
   Task<Status> check_closed_upload();
 
   Runtime& runtime_;
@@ -48,9 +49,8 @@ class WriteRequester final : public Requester {
   TimePoint start_time_;
   AttemptTracker attempt_tracker_{runtime_, backend_};
   bool writes_keys_ = false;
-  std::optional<RequestArrival> arrival_;  // Set by finish_request.
-  // The next three are set only for a presigned request or a form.
-  std::string_view signature_id_;
+  std::optional<RequestArrival> arrival_;    // Set by finish_request.
+  bool is_presigned_ = false;                // Also for a form. Only then are the next two set.
   std::optional<WallSeconds> signing_time_;  // Signature Version 2 has none.
   std::unique_ptr<ObjectKey> upload_key_;
 };

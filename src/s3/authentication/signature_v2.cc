@@ -60,8 +60,7 @@ S3Result<Authorization> parse_authorization_v2(const S3Request& request, WallSec
          {"ServerTime", format_xml_date(now)}});
   }
   DODECA_RETURN_IF_ERROR(validate_remaining_lifetime(*expiry_time - now_s));
-  return Authorization{
-      .is_presigned = true, .access_key_id = fields.access_key_id, .signature = fields.signature};
+  return Authorization{.is_presigned = true, .access_key_id = fields.access_key_id};
 }
 
 S3Status verify_text_v2(std::string_view text, std::string_view access_key_id,

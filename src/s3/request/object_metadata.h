@@ -2,7 +2,7 @@
 
 // The S3 meaning of ObjectAttributes. Its etag is the hexadecimal MD5, without quotes. Its metadata
 // holds, by lowercase header name: the content headers, x-amz-meta-*, one x-amz-checksum-*,
-// x-amz-tagging, kPartListField and kSignatureField.
+// x-amz-tagging, kPartListField and kUnacknowledgedField.
 
 #include <array>
 
@@ -19,8 +19,8 @@ inline constexpr std::string_view kUserMetadataPrefix = "x-amz-meta-";
 inline constexpr const char* kTaggingHeader = "x-amz-tagging";
 // The digests of the part lists that a repetition of the object's completion may have.
 inline constexpr const char* kPartListField = "part-list";
-// Identifies the presigned URL or the form that has uploaded the object.
-inline constexpr const char* kSignatureField = "signature";
+// Present if the client had closed its connection before the upload was stored.
+inline constexpr const char* kUnacknowledgedField = "unacknowledged";
 inline constexpr std::array<std::string_view, 6> kContentHeaders = {
     "cache-control",    "content-disposition", "content-encoding",
     "content-language", "content-type",        "expires"};

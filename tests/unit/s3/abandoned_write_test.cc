@@ -369,9 +369,8 @@ class ClosedUploadTest : public AbandonmentTest {
         encode_uri_component(encode_base64(std::string(hash.begin(), hash.end()))));
   }
   // The gateway finds the request and its close together. Returns the content afterwards.
-  std::string upload_and_close(const std::string& header, std::string_view body,
-                               std::optional<TestConnection> connection = {}) {
-    if (!connection) connection.emplace(open_connection());
+  std::string upload_and_close(const std::string& header, std::string_view body) {
+    std::optional<TestConnection> connection(open_connection());
     server_process_.pause();
     EXPECT_TRUE(connection->send_bytes(
         fmt::format("{}content-length: {}\r\n\r\n{}", header, body.size(), body)));
@@ -388,7 +387,7 @@ TEST_F(ClosedUploadTest, IsStoredAlsoOverAnOlderVersionAndThroughAReusedUrl) {
   put_object("a", "older");
   const std::string header = presign_upload();
   for (const char* body : {"second", "third", ""}) EXPECT_EQ(upload_and_close(header, body), body);
-  EXPECT_FALSE(send_request({"HEAD", "/bucket/a"}).headers.contains("signature"));
+  EXPECT_FALSE(send_request({"HEAD", "/bucket/a"}).headers.contains("unacknowledged"));
 }
 
 TEST_F(ClosedUploadTest, DoesNotUndoAWriteFromAfterItsSignature) {
@@ -398,21 +397,18 @@ TEST_F(ClosedUploadTest, DoesNotUndoAWriteFromAfterItsSignature) {
   EXPECT_EQ(upload_and_close(header, "older"), "newer");
   ASSERT_EQ(get_outcome({"DELETE", "/bucket/a"}), "204");
   EXPECT_EQ(upload_and_close(header, "older"), "404 NoSuchKey");
-  EXPECT_EQ(upload_and_close(presign_upload(), "other"), "other");
-  EXPECT_EQ(upload_and_close(header, "older"), "other");
   EXPECT_EQ(send_raw(header + "content-length: 4\r\n\r\nopen").status, 200);
-  EXPECT_EQ(get_content("a"), "open");
+  EXPECT_EQ(upload_and_close(header, "older"), "open") << "the same URL has acknowledged a write";
 }
 
-TEST_F(ClosedUploadTest, WithSignatureVersion2DoesNotUndoAWriteFromDuringItsSilence) {
+TEST_F(ClosedUploadTest, WithSignatureVersion2DoesNotUndoARecentAcknowledgedWrite) {
   const std::string header = presign_upload_v2();
-  simulator_.run_for(2s);
-  put_object("a", "older");
-  EXPECT_EQ(upload_and_close(header, "video"), "video");
-  TestConnection connection = open_connection();
-  simulator_.run_for(3s);
+  for (const char* body : {"first", "second"}) EXPECT_EQ(upload_and_close(header, body), body);
   put_object("a", "newer");
-  EXPECT_EQ(upload_and_close(header, "older", std::move(connection)), "newer");
+  simulator_.run_for(14min);
+  EXPECT_EQ(upload_and_close(header, "older"), "newer");
+  simulator_.run_for(2min);
+  EXPECT_EQ(upload_and_close(header, "video"), "video");
 }
 
 TEST_F(ClosedUploadTest, WithAChunkedBodyIsStoredOnlyAfterItsLastChunk) {

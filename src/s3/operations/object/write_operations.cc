@@ -22,7 +22,7 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   S3Result<Payload> payload = Payload::create(request, body, context.signatures,
                                               std::min(sizes.max_size, kMaxObjectSize), options);
   DODECA_CO_RETURN_IF_ERROR(payload);
-  context.requester.begin_upload(key, metadata);
+  context.requester.begin_upload(key);
   WriteConditions conditions(context);
   const bool is_conditional = key.kind == KeyKind::kObject && !conditions.empty();
   if (is_conditional) DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
@@ -40,6 +40,7 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   if (context.form != nullptr)
     DODECA_CO_RETURN_IF_ERROR(co_await context.form->read_trailing_parts());
   DODECA_CO_RETURN_IF_ERROR(co_await context.requester.finish_request());
+  context.requester.mark_closed_upload(metadata);
   const ObjectHasher::Hashes& hashes = payload->get_hashes();
   ObjectAttributes attributes =
       make_attributes(hashes, std::move(metadata), context.runtime.get_wall_time());

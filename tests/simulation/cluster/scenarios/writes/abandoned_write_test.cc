@@ -303,17 +303,18 @@ TEST_F(DelayedWriteTest, RepeatsAQueryThatAPartitionHasHeld) {
 
 TEST_F(DelayedWriteTest, IsJudgedByDatesIfTheOwnersHaveRestarted) {
   gateway_.process->shift_wall_clock(-1min);
-  for (const bool has_later_write : {false, true}) {
+  for (const std::optional<Kind> later_kind :
+       {std::optional<Kind>(), {Kind::kPut}, {Kind::kRevision}}) {
     receive_request();
     cluster_.simulator.run_for(1s);
-    if (has_later_write) ASSERT_TRUE(write_promptly(Kind::kPut, "later"));
+    if (later_kind) ASSERT_TRUE(write_promptly(*later_kind, "later"));
     for (Machine* node : cluster_.get_nodes()) {
       cluster_.crash_machine(*node, CrashMode::kKill);
       cluster_.start_machine(*node);
     }
     cluster_.simulator.run_for(10s);
-    EXPECT_EQ(run_delayed_write(Kind::kPut).has_value(), !has_later_write);
-    EXPECT_EQ(read_label(), has_later_write ? "later" : "delayed");
+    EXPECT_EQ(run_delayed_write(Kind::kPut).has_value(), !later_kind);
+    EXPECT_EQ(read_label(), later_kind ? "later" : "delayed");
   }
 }
 
