@@ -46,7 +46,7 @@ The earlier measurement on an idle machine stands: with 240 nodes on one such fi
 | `dodeca audit` has no rate limit | It slows clients, and only when an operator runs it | Kept; it belongs to a budget of disk time |
 | One closed group fails every listing | A listing fails, instead of omitting keys | Right as it is |
 | One stopped owner blocks its groups' checkpoints | Tombstones wait until it returns or is rebuilt. They are what corrects its old versions | Right as it is |
-| A disk that misses 4,096 bucket deletions keeps older records | **Worse than documented.** In the simulator, the returning owner spread them to all 12. The others have freed the pieces, so by reading the status then names lost objects that no request can delete | **Fixed** |
+| A disk that misses 4,096 bucket deletions keeps older records | **Worse than documented.** In the simulator, the returning owner spread them to all 12. The others had freed the pieces, so the health was critical and the audit failed, for a lost object that no request can delete | **Fixed** |
 
 Once the map's list is full, a node drops the stored buckets that the latest map does not name, and pulls no old record of them. `ForgottenBucketTest` covers it. Its first version
 made the 4,096 deletions, which took 76 s of CPU time, so it now edits the monitors' state.
