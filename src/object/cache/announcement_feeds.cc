@@ -26,8 +26,6 @@ void AnnouncementFeeds::remove_subscriber(SubscriberHandle subscriber) {
 }
 
 CleanMark AnnouncementFeeds::make_clean_mark(const ClusterMap& map) {
-  // Gateways of the previous release do not announce their writes.
-  if (map.header.feature_version < kFeatureVersion2) return {};
   const std::lock_guard lock(mutex_);
   return {++time_, map.header.witness_epoch};
 }

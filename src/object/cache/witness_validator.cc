@@ -70,7 +70,7 @@ void WitnessValidator::request_round() {
 
 void WitnessValidator::start_round() {
   const MapPointer map = connection_.get_map();
-  if (map->header.feature_version < kFeatureVersion2 || !check_placement(*map)) return;
+  if (!check_placement(*map)) return;
   const TimePoint now = runtime_.get_time();
   const std::optional<AnnouncementFeeds::Round> round = feeds_.begin_round(*map, now);
   if (!round || pending_seal_check_count_ == kMaxPendingCount) return;
