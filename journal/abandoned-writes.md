@@ -21,6 +21,9 @@ We also considered committing the delayed write with a tag just below the later 
 version of a versioned bucket. It needs a free counter below every tag, and a checkpoint may collect a later tombstone before the commit
 arrives. Versioning has to revisit this: an overwritten write is acknowledged and discarded.
 
+An independent model-run test found two gaps of the fallback to dates, after a restart of all owners: a tag revision has no date (18 of 18 undone), and a collected tombstone
+has no tag (15 of 15). The revision's id and `max_write_duration` now stand in. An early horizon of a full group can still collect a tombstone sooner.
+
 The committed arrivals are in a direct-mapped array of 384 KiB per node, so a commit allocates nothing. The pending writes replace the proposal table.
 
 **What remains.** A commit that is in transit supersedes a later conditional write, whose tag directly follows the old version. If the key's highest tag is ahead of

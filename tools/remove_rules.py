@@ -111,6 +111,7 @@ REMOVALS = {
     "arrival-dates": Removal(
         ARRIVAL, "summary->informed_count < kProofOwnerCount", "false", "*IsJudgedByDates*"
     ),
+    "arrival-horizon": Removal(ARRIVAL, "return age >", "return false && age >", "*AndForgotten"),
     "arrival-repeated-query": Removal(ARRIVAL, "(is_first_query &&", "{} false &&", "*HasHeld"),
     "request-age": Removal(
         KEY_HISTORY, "request_age.value_or(0s)", "{} * 0", "*DelayedWriteTest*"

@@ -2,6 +2,7 @@
 
 #include "cluster/owner_round.h"
 #include "common/rare_path.h"
+#include "map/settings.h"
 #include "record/version_date.h"
 
 namespace dodeca {
@@ -62,13 +63,17 @@ Task<Result<HistorySummary>> query_history(ClusterConnection& connection, const 
   co_return summary;
 }
 
-// Dates come from other clocks, so they can only justify a refusal.
-bool is_dated_later(Runtime& runtime, const Tag& tag, TimePoint arrival_time) {
-  const WallTime max_date =
-      runtime.get_wall_time() - (runtime.get_time() - arrival_time) + kMaxPromptWriteAge;
+// For owners without a history. Dates come from other clocks, so they can only justify a refusal.
+bool may_have_later_version(ClusterConnection& connection, const std::optional<Tag>& highest_tag,
+                            TimePoint arrival_time) {
+  Runtime& runtime = connection.get_runtime();
+  const Duration age = runtime.get_time() - arrival_time;
+  // A checkpoint may have collected a later tombstone.
+  if (!highest_tag) return age > parse_settings(connection.get_map()->header).max_write_duration;
   // A tag revision keeps the date of its base, so only its id shows when it was written.
   const std::uint64_t time_ms =
-      std::max(get_time_bound_ms(tag), tag.get_record_id().timestamp_us / 1000);
+      std::max(get_time_bound_ms(*highest_tag), highest_tag->get_record_id().timestamp_us / 1000);
+  const WallTime max_date = runtime.get_wall_time() - age + kMaxPromptWriteAge;
   return std::cmp_greater(time_ms, max_date.time_since_epoch() / 1ms);
 }
 
@@ -107,8 +112,8 @@ Task<Result<ArrivalOrder::Position>> ArrivalOrder::find_position() {
                             start_time - arrival.estimated_time > kMinStalledAge;
     if (has_pending_write || summary->much_later_count >= kSuspicionOwnerCount ||
         (is_stalled && summary->later_count >= kProofOwnerCount) ||
-        (summary->highest_tag && summary->informed_count < kProofOwnerCount &&
-         is_dated_later(runtime, *summary->highest_tag, arrival.estimated_time))) {
+        (summary->informed_count < kProofOwnerCount &&
+         may_have_later_version(connection_, summary->highest_tag, arrival.estimated_time))) {
       co_return make_superseded_error();
     }
     confirmation_time_ = start_time;
@@ -119,7 +124,7 @@ Task<Result<ArrivalOrder::Position>> ArrivalOrder::find_position() {
 Failure make_superseded_error() {
   count_rare_path("delayed write is refused");
   return make_error(ErrorCode::kSuperseded,
-                    "the request was delayed, and a later one has written the key meanwhile");
+                    "the request was delayed, and a later one may have written the key meanwhile");
 }
 
 }  // namespace dodeca

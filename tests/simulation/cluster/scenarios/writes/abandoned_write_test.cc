@@ -99,6 +99,13 @@ class DelayedWriteTest : public testing::Test {
     if (has_error_code(record, ErrorCode::kNotFound)) return "deleted";
     return record.value().version->attributes.metadata.at("label");
   }
+  void restart_owners() {
+    for (Machine* node : cluster_.get_nodes()) {
+      cluster_.crash_machine(*node, CrashMode::kKill);
+      cluster_.start_machine(*node);
+    }
+    cluster_.simulator.run_for(10s);
+  }
   // Starts a PUT on gateway 0, whose commit cannot reach `unreachable_count` owners.
   void start_cut_off_put(int unreachable_count) {
     Machine& gateway = *cluster_.get_gateways()[0];
@@ -308,14 +315,22 @@ TEST_F(DelayedWriteTest, IsJudgedByDatesIfTheOwnersHaveRestarted) {
     receive_request();
     cluster_.simulator.run_for(1s);
     if (later_kind) ASSERT_TRUE(write_promptly(*later_kind, "later"));
-    for (Machine* node : cluster_.get_nodes()) {
-      cluster_.crash_machine(*node, CrashMode::kKill);
-      cluster_.start_machine(*node);
-    }
-    cluster_.simulator.run_for(10s);
+    restart_owners();
     EXPECT_EQ(run_delayed_write(Kind::kPut).has_value(), !later_kind);
     EXPECT_EQ(read_label(), later_kind ? "later" : "delayed");
   }
+}
+
+TEST_F(DelayedWriteTest, DoesNotUndoALaterDeletionThatIsCollectedAndForgotten) {
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "3s"}));
+  receive_request();
+  cluster_.simulator.run_for(1s);
+  ASSERT_TRUE(write_promptly(Kind::kDeletion, ""));
+  cluster_.simulator.run_for(1min);
+  ASSERT_FALSE(run_task(operator_.client->get_highest_version(target_.key)).value());
+  restart_owners();
+  EXPECT_TRUE(has_error_code(run_delayed_write(Kind::kPut), ErrorCode::kSuperseded));
+  EXPECT_EQ(read_label(), "deleted");
 }
 
 TEST(AbandonedBucketDeletionTest, LeavesTheBucketWritable) {
