@@ -24,8 +24,7 @@ struct Lease {
   Duration duration{};
   WallTime expiry_time;  // Only a hint. The leader times the lease on its monotonic clock.
   std::string reason;
-  bool covers_rack = false;  // The whole rack was requested, including its monitors.
-  // From kFeatureVersion2.
+  bool covers_rack = false;      // The whole rack was requested, including its monitors.
   bool is_process_only = false;  // The node's machine, with any monitor on it, keeps running.
   std::string holder;            // The ChangeOrigin::actor of the request.
 
@@ -60,7 +59,7 @@ struct NodeInfo {
   std::vector<GroupId> incomplete_groups;
   std::optional<Lease> lease;
   bool is_disk_full = false;  // It has recently reported that it may refuse new pieces.
-  // From kFeatureVersion2. It is out, and no repair waits for the pieces on its disk.
+  // It is out, and no repair waits for the pieces on its disk.
   bool is_declared_lost = false;
 
   bool operator==(const NodeInfo&) const = default;
@@ -103,10 +102,10 @@ struct PlacementGroup {
   // epoch that drops a previous holder sets it to the former value of get_changed_epoch.
   Epoch min_changed_epoch = 0;
   GroupCheckpoint checkpoint;  // The last committed one.
-  // From kFeatureVersion3. The holders that a switch has displaced before their release, and those
+  // The holders that a switch has displaced before their release, and those
   // that may have a piece of a lost object which the owner of their slot lacks.
   std::vector<RetainedHolder> retained_holders;
-  // From kFeatureVersion3. Advances only while the group is out of space. See get_write_horizon.
+  // Advances only while the group is out of space. See get_write_horizon.
   Epoch early_write_horizon = 0;
 
   bool operator==(const PlacementGroup&) const = default;
@@ -188,11 +187,11 @@ struct MapHeader {
   // The last epoch that changed the monitors to which writes are announced, or made announcements
   // mandatory. See advance_witness_epoch.
   Epoch witness_epoch = 0;
-  // From kFeatureVersion3. The latest ones, by ascending epoch.
+  // The latest ones, by ascending epoch.
   std::vector<HistorySegment> history_segments;
-  // From kFeatureVersion3. See map/reopening.h.
+  // See map/reopening.h.
   std::set<GroupId> reopening_groups;
-  // From kFeatureVersion3. Omits the default records.
+  // Omits the default records.
   std::map<NodeId, ArchivedNodeRecord> archived_records;
   // The first epoch whose feature_version is at least kFeatureVersion3, or 0 before that.
   Epoch version_3_epoch = 0;

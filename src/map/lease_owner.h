@@ -10,7 +10,7 @@ namespace dodeca {
 std::string format_roll_tag(std::uint32_t roll_id);
 
 // Returns the roll tag of `reason` if it has one, and otherwise `holder`, which is empty for a
-// lease that was taken before kFeatureVersion2.
+// lease that was taken by release 0.1.
 std::string get_lease_owner(const std::string& holder, const std::string& reason);
 inline std::string get_lease_owner(const Lease& lease) {
   return get_lease_owner(lease.holder, lease.reason);

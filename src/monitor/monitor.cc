@@ -209,7 +209,6 @@ class MonitorServer {
         .epoch = context_.map.epoch,
         .leader = find_leader(),
         .placement_id = context_.map.header.placement_id,
-        .has_unapplied_entries = !status.is_log_applied,
         .version = get_release_version(),
         .start_time = start_time_,
         .history_conflict = history_status ? "" : history_status.error().message,

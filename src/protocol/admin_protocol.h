@@ -98,7 +98,7 @@ struct MonitorReservationStatus {
 struct GatewayStatus {
   std::string name;
   std::string version;
-  std::string secret_fingerprint;  // See compute_secret_fingerprint. Empty before release 0.3.
+  std::string secret_fingerprint;  // See compute_secret_fingerprint.
 };
 
 struct RebalanceStatus {
@@ -175,8 +175,8 @@ struct ClusterStatus {
   std::vector<GatewayStatus> gateways;       // Those that are running.
   FeatureVersion feature_version = kFeatureVersion1;
   std::uint64_t raw_reclaimable_bytes = 0;  // A part of raw_used_bytes.
-  std::optional<UsableCapacity> usable;     // Empty from a leader of release 0.1.
-  std::uint64_t lost_object_count = 0;      // A lower bound.
+  std::optional<UsableCapacity> usable;
+  std::uint64_t lost_object_count = 0;  // A lower bound.
   std::optional<MonitorReservationStatus> monitor_reservation;
 };
 
@@ -477,13 +477,13 @@ struct ChangeNodeRequest {
   // For kDeclareLost: rebuild even where that puts a further piece of a group in one rack.
   bool may_share_rack = false;
   ChangeOrigin origin;
-  // From kFeatureVersion2, for kDrain and kUndrain: all nodes of this rack instead of `name`.
+  // For kDrain and kUndrain: all nodes of this rack instead of `name`.
   std::string rack;
   // For kDeclareLost: the operator confirms the monitors' history, because too few nodes are left.
   bool trusts_monitors = false;
 };
 
-// From kFeatureVersion2. Renames the rack of its nodes and monitors. `new_name` must be unused.
+// Renames the rack of its nodes and monitors. `new_name` must be unused.
 struct RenameRackRequest {
   static constexpr MethodId kMethod = MethodId::kRenameRack;
   using Response = ChangeResponse;
@@ -493,7 +493,7 @@ struct RenameRackRequest {
   ChangeOrigin origin;
 };
 
-// From kFeatureVersion3. Reopens the closed groups; see map/reopening.h. Refused with
+// Reopens the closed groups; see map/reopening.h. Refused with
 // "OWNERS_DOWN" or "NOT_CONFIRMED".
 struct AcceptLossRequest {
   static constexpr MethodId kMethod = MethodId::kAcceptLoss;

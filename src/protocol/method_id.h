@@ -68,8 +68,8 @@ enum class MethodId : std::uint16_t {
   kGetPieces = 104,
   kExchangeDigests = 105,
   kGetSuccessors = 106,
-  kListUnlinkedBlobs = 107,    // From kFeatureVersion3.
-  kListSupersededBlobs = 108,  // From kFeatureVersion3.
+  kListUnlinkedBlobs = 107,
+  kListSupersededBlobs = 108,
   kSurveyNode = 115,
   kInstallMap = 116,
   kPing = 119,
@@ -80,7 +80,7 @@ enum class MethodId : std::uint16_t {
   kGetStateHash = 122,
   kImportKey = 123,
 
-  // Monitor, from kFeatureVersion2.
+  // Monitor.
   kReportHealth = 130,
   kRenameRack = 131,
 
@@ -88,7 +88,7 @@ enum class MethodId : std::uint16_t {
   kPollFeed = 190,
   kCheckSeal = 191,
 
-  // Lost groups, from kFeatureVersion3.
+  // Lost groups.
   kAcceptLoss = 200,
 
   // Bucket settings, from kFeatureVersion4.

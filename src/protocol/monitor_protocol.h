@@ -40,7 +40,7 @@ struct ProbeResponse {
   Epoch epoch = 0;
   std::optional<Address> leader;
   PlacementId placement_id = kNoPlacement;
-  bool has_unapplied_entries = false;  // Only gateways of release 0.1 read it.
+  bool has_unapplied_entries = false;  // Retired; it keeps its position.
   std::string version;                 // Of the release.
   WallTime start_time;                 // Changes with each start of the process.
   // If it is not empty, this monitor leads, but not the history of the caller or of the nodes.
@@ -48,15 +48,8 @@ struct ProbeResponse {
   bool is_history_accepted = false;  // See LeaderContext.
   // The recorded retries that follow one of ProbeRequest::attempts.
   std::vector<RequestAttempt> later_attempts;
-  std::optional<Duration> uptime;  // By the monotonic clock. Release 0.2 sends none.
+  std::optional<Duration> uptime;  // By the monotonic clock.
 };
-
-// Returns whether the monitor started within `duration` before its reply. Only for a monitor of
-// release 0.2 does the result depend on its clock's offset from `current_time`.
-inline bool has_started_within(const ProbeResponse& response, Duration duration,
-                               WallTime current_time) {
-  return response.uptime.value_or(current_time - response.start_time) < duration;
-}
 
 // Served by every monitor from memory: the majority probe, and the discovery of the leader.
 struct ProbeRequest {
@@ -69,7 +62,7 @@ struct ProbeRequest {
   std::vector<RequestAttempt> attempts;   // Of running writes. The monitor records the retries.
 };
 
-// Served by every monitor from kFeatureVersion3, for a caller that cannot reach the leader.
+// Served by every monitor, for a caller that cannot reach the leader.
 struct ForwardToLeaderRequest {
   static constexpr MethodId kMethod = MethodId::kForwardToLeader;
   struct Response {
@@ -228,7 +221,7 @@ struct HeartbeatRequest {
   std::optional<NodeSpace> space;
   std::map<GroupId, std::uint64_t> lost_count_by_group;  // lost_keys names some of them.
   std::map<GroupId, StallReason> stalled_groups;
-  std::optional<Epoch> durable_map_epoch;  // Empty from a node of release 0.2.
+  std::optional<Epoch> durable_map_epoch;
   // For verified_shards: the former owners, if the node lacks the piece of a lost version.
   std::map<GroupId, std::set<NodeId>> needed_holders;
   std::map<GroupId, StallReason> stalled_copies;  // Among the moves to this node.

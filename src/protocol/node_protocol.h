@@ -231,7 +231,7 @@ struct AuditRequest {
   ShardHeader header;
   std::optional<WriteId> cursor;
   bool allows_missing_sources = false;  // A failed pull is reported instead of returned.
-  bool lists_objects = false;           // Requires feature version 2.
+  bool lists_objects = false;
 };
 
 // Tests the connection to a node.

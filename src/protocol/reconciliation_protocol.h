@@ -114,7 +114,7 @@ struct GetPiecesRequest {
   WorkClass work_class = WorkClass::kUrgent;
 };
 
-// From kFeatureVersion3. Served like GetPiecesRequest; see Store::list_unlinked_blobs.
+// Served like GetPiecesRequest; see Store::list_unlinked_blobs.
 struct ListUnlinkedBlobsRequest {
   static constexpr MethodId kMethod = MethodId::kListUnlinkedBlobs;
   static constexpr std::size_t kPageSize = 256;
@@ -124,7 +124,7 @@ struct ListUnlinkedBlobsRequest {
   UnlinkedBlob first;
 };
 
-// From kFeatureVersion3. Served like GetPiecesRequest; see Store::list_superseded_blobs.
+// Served like GetPiecesRequest; see Store::list_superseded_blobs.
 struct ListSupersededBlobsRequest {
   static constexpr MethodId kMethod = MethodId::kListSupersededBlobs;
   using Response = std::vector<SupersededBlob>;

@@ -1,7 +1,7 @@
 #pragma once
 
-// The requests by which a gateway validates its cached versions without asking their owners. They
-// require kFeatureVersion2. docs/protocol/ has the rules.
+// The requests by which a gateway validates its cached versions without asking their owners.
+// docs/protocol/ has the rules.
 
 #include "protocol/monitor_protocol.h"
 #include "protocol/node_protocol.h"

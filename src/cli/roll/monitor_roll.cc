@@ -188,9 +188,8 @@ class MonitorWatcher {
     const Result<ProbeResponse> response = probe();
     if (response && awaits_restart_) {
       // A monitor that missed the first probe may only have been stalled.
-      awaits_restart_ = old_start_time_
-                            ? response->start_time == *old_start_time_
-                            : !has_started_within(*response, age, runtime.get_wall_time());
+      awaits_restart_ =
+          old_start_time_ ? response->start_time == *old_start_time_ : response->uptime >= age;
       if (awaits_restart_) return "restart";
     }
     return response && response->is_recovered && response->leader ? "" : "recover";

@@ -82,7 +82,7 @@ NodeSet FailureDetector::find_unconfirmed_nodes(TimePoint min_probe_time,
                                                 TimePoint min_heartbeat_time) const {
   const auto is_confirmed = [&](const NodeInfo& node, const Observation& observation) {
     const HeartbeatRequest& heartbeat = observation.heartbeat;
-    // A node of the previous release has no write probe. The map must know of a full disk.
+    // The map must know of a full disk.
     return heartbeat.is_serving && observation.time >= min_heartbeat_time &&
            heartbeat.write_probe_age.value_or(0s) <= observation.time - min_probe_time &&
            (node.is_disk_full || !heartbeat.is_disk_full);

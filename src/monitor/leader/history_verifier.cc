@@ -56,8 +56,7 @@ void HistoryVerifier::record_heartbeat(const HeartbeatRequest& heartbeat) {
     context_.admission_request_times[heartbeat.node] = context_.get_time();
   }
   observations_[heartbeat.node] = {context_.get_time() + kConfirmationLifetime,
-                                   heartbeat.durable_map_epoch.value_or(heartbeat.map_epoch),
-                                   heartbeat.map_epoch};
+                                   heartbeat.durable_map_epoch.value_or(0), heartbeat.map_epoch};
 }
 
 Task<> HistoryVerifier::run_surveys() {

@@ -94,7 +94,7 @@ Task<bool> MonitorReservation::is_restart_pending(RpcClient& client,
       co_await client.call(monitor->address, ProbeRequest{}, kExpiryInterval);
   if (!reply || !reply->is_recovered) co_return true;
   co_return reservation.previous_start_time == WallTime()
-      ? !has_started_within(*reply, age, context_.runtime.get_wall_time())
+      ? reply->uptime >= age
       : reply->start_time == reservation.previous_start_time;
 }
 
