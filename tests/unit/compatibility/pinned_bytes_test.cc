@@ -32,6 +32,7 @@
 #include "raft/message.h"
 #include "raft/persistent_state.h"
 #include "record/acceptance.h"
+#include "record/format_conversion.h"
 #include "rpc/handshake.h"
 #include "store/index/index_schema.h"
 #include "store/log/log_format.h"
@@ -118,6 +119,7 @@ struct SampleGenerator {
       std::apply([&](auto&... field) { ((index++ < count ? fill_value(field) : void()), ...); },
                  fields);
       std::ignore = index;
+      if constexpr (std::same_as<T, WriteRecord>) value.version->kind = infer_write_kind(value);
     }
   }
 
@@ -146,9 +148,9 @@ class PinnedBytesTest : public testing::TestWithParam<FeatureVersion> {
     if (!PinnedStruct<T>::kCounts.exists_in(GetParam())) return;
     T sample{};
     SampleGenerator{GetParam()}.fill_value(sample);
-    // Decoding adds the defaults of the fields that were appended since, or infers their values.
+    // Decoding adds the defaults of the fields that were appended since.
     const Result<T> decoded = deserialize<T>(boost::algorithm::unhex(texts_by_name_[name]));
-    if (!decoded || serialize(*decoded) != serialize(*deserialize<T>(serialize(sample)))) {
+    if (!decoded || serialize(*decoded) != serialize(sample)) {
       expect_text(name, boost::algorithm::hex_lower(serialize(sample)));
     }
     if constexpr (requires { T::kMethod; }) {

@@ -152,9 +152,19 @@ class OldCheckpointTest : public DeletedCreationTest, public testing::WithParamI
 
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(DeletedCreationTest::SetUp());
-    ASSERT_TRUE(cluster_.wait_until([&] { return is_checkpoint_finished(); }, 30s));
-    cluster_.simulator.run_for(3s);
+    ASSERT_NO_FATAL_FAILURE(create_and_collect_object());
     restart_monitors_after_version_2(cluster_, GetParam());
+  }
+  // Release 0.2 would have stored none.
+  void discard_guard_of_intact_owner() {
+    const ShardId shard{GroupId{0}, kIntactSlot};
+    SimulatedProcess& process = *owners_[kIntactSlot]->process;
+    Store& store = owners_[kIntactSlot]->node->get_store();
+    for (const WriteRecord& record : list_records(store, shard)) {
+      if (record.key != key_) continue;
+      ASSERT_TRUE(cluster_.simulator.run_task(process, store.discard_record(shard, record.id)));
+    }
+    ASSERT_TRUE(cluster_.simulator.run_task(process, store.flush_index()));
   }
   std::string request_upgrade() {
     return cluster_.call_leader(RaiseFeatureVersionRequest{})
@@ -164,11 +174,15 @@ class OldCheckpointTest : public DeletedCreationTest, public testing::WithParamI
   }
 };
 
-TEST_P(OldCheckpointTest, GroupReopensIfTheIntactOwnerReceivedOnlyAnAcceptance) {
+TEST_P(OldCheckpointTest, GroupReopensIfTheIntactOwnerHasOnlyAnAcceptance) {
   cluster_.simulator.run_for(1min);
-  ASSERT_NO_FATAL_FAILURE(restart_with_only_the_acceptance());
-  EXPECT_EQ(cluster_.read_object(key_.name), 0);
-  EXPECT_TRUE(cluster_.wait_for_all_pieces(30s));
+  const auto partition = isolate_intact_owner();
+  ASSERT_NO_FATAL_FAILURE(discard_guard_of_intact_owner());
+  restart_without_indexes();
+  cluster_.remove_partition(partition);
+  cluster_.simulator.run_for(30s);
+  EXPECT_EQ(cluster_.read_object("live"), kFillerSize);
+  EXPECT_TRUE(has_error_code(cluster_.read_object(key_.name), ErrorCode::kNotFound));
 }
 
 TEST_P(OldCheckpointTest, UpgradeWaitsForACheckpointWhoseHorizonHasFeatureVersion3) {
