@@ -125,6 +125,7 @@ HeartbeatRequest NodeFleet::make_heartbeat(NodeId id) {
       .used_bytes = (node.owned_groups.size() + node.previous_slot_count) * bytes_per_slot_,
       .piece_bytes = node.owned_groups.size() * bytes_per_slot_,
       .traffic = node.traffic};
+  heartbeat.durable_map_epoch = map_.epoch;
   if (node.backlog_bytes > 0) {
     heartbeat.incomplete_groups = node.owned_groups;
   } else if (map_.barrier) {

@@ -92,6 +92,7 @@ HeartbeatRequest MonitorTest::make_heartbeat(ScriptedNode& node) const {
                              .map_epoch = map.epoch,
                              .traffic = node.traffic,
                              .is_disk_full = node.is_disk_full};
+  heartbeat.durable_map_epoch = map.epoch;
   heartbeat.incomplete_groups = node.incomplete_groups;
   if (map.barrier && node.completes_barriers)
     heartbeat.completed_barrier_epoch = map.barrier->epoch;
