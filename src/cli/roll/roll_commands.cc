@@ -452,7 +452,7 @@ Result<std::optional<WallTime>> find_repeated_swap(LongOperation& operation, con
       (*saved && (*saved)->old_disk_id == node.disk_id)) {
     return std::nullopt;
   }
-  const Result<std::optional<WallTime>> time = fetch_recent_replacement_time(operation, node.name);
+  Result<std::optional<WallTime>> time = fetch_recent_replacement_time(operation, node.name);
   if (!time || !*time) return time;
   if (!node.is_up) {
     return make_error(ErrorCode::kFailedPrecondition,
