@@ -24,6 +24,9 @@ arrives. Versioning has to revisit this: an overwritten write is acknowledged an
 An independent model-run test found two gaps of the fallback to dates, after a restart of all owners: a tag revision has no date (18 of 18 undone), and a collected tombstone
 has no tag (15 of 15). The revision's id and `max_write_duration` now stand in. An early horizon of a full group can still collect a tombstone sooner.
 
+Conditional writes and completions first had the same 250 ms. On three contended keys without a fault, 73 of 7,316 requests then got 503, against 0 of 6,793 with release 0.3.0: Paxos
+lets later writes overtake one that backs off. They are now judged only after a step of 1 s that was no backoff. That run then had 0 errors in 4,184 requests. One that only contends can therefore still follow a later write, unless its client closes or retries.
+
 The committed arrivals are in a direct-mapped array of 384 KiB per node, so a commit allocates nothing. The pending writes replace the proposal table.
 
 **What remains.** A commit that is in transit supersedes a later conditional write, whose tag directly follows the old version. If the key's highest tag is ahead of

@@ -112,6 +112,9 @@ REMOVALS = {
         ARRIVAL, "summary->informed_count < kProofOwnerCount", "false", "*IsJudgedByDates*"
     ),
     "arrival-horizon": Removal(ARRIVAL, "return age >", "return false && age >", "*AndForgotten"),
+    "arrival-contention": Removal(
+        "src/object/write/ordered_write.cc", "!arbiter_.detect_stall() ||", "", "*ContendedKeyRef*"
+    ),
     "arrival-repeated-query": Removal(ARRIVAL, "(is_first_query &&", "{} false &&", "*HasHeld"),
     "request-age": Removal(
         KEY_HISTORY, "request_age.value_or(0s)", "{} * 0", "*DelayedWriteTest*"

@@ -17,6 +17,7 @@ class PaxosDriver {
   // Most commands that lose leave here, without preempting anybody.
   Task<Result<bool>> run_step() {
     const TimePoint read_time = runtime_.get_time();
+    proposer_.stall_detector.begin_step(read_time);
     // In this order, the acceptance includes the write that is the latest record.
     DODECA_CO_RETURN_IF_ERROR(co_await proposer_.read_latest_record());
     if (!paxos_.get_own_entry()) DODECA_CO_RETURN_IF_ERROR(co_await check_command());
@@ -35,7 +36,9 @@ class PaxosDriver {
     if (*is_satisfied && paxos_.has_choice()) co_return true;
     if (const std::optional<Duration> max_delay = find_max_delay(*ballot, read_time)) {
       count_rare_path("conditional write backs off");
-      co_await runtime_.sleep_for(Duration(runtime_.generate_random() % max_delay->count()));
+      const Duration delay(runtime_.generate_random() % max_delay->count());
+      proposer_.stall_detector.exclude_wait(delay);
+      co_await runtime_.sleep_for(delay);
       co_return false;
     }
     DODECA_CO_RETURN_IF_ERROR(paxos_.count_ballot());

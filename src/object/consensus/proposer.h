@@ -2,6 +2,7 @@
 
 #include "object/consensus/ballot_registers.h"
 #include "object/consensus/key_paxos.h"
+#include "object/consensus/stall_detector.h"
 #include "object/object_client.h"
 
 namespace dodeca {
@@ -35,6 +36,7 @@ struct Proposer {
   Requester* requester = nullptr;
   BallotRegisters registers{context, record};
   KeyPaxos paxos;
+  StallDetector stall_detector;
 };
 
 }  // namespace dodeca

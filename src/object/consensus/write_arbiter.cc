@@ -12,6 +12,9 @@ Task<Result<WriteArbiter::Decision>> WriteArbiter::choose_version(WriteRecord re
                                                                   Requester* requester) {
   proposer_.record = std::move(record);
   proposer_.requester = requester;
+  if (requester != nullptr && !proposer_.stall_detector.has_begun()) {
+    proposer_.stall_detector.begin_step(requester->get_arrival().estimated_time);
+  }
   if (proposer_.refresh_horizon()) is_chosen_ = false;
   Status status;
   if (!is_chosen_) status = co_await run_key_command(proposer_, *command_, stage_duration);

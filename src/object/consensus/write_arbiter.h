@@ -28,6 +28,11 @@ class WriteArbiter {
   Task<> withdraw_write(WriteRecord record);
   // Passes the entry of a failed write, if any, to the finisher.
   void abandon_write();
+  // Returns whether a step since the request's arrival was long. See StallDetector.
+  bool detect_stall() {
+    proposer_.stall_detector.begin_step(proposer_.connection.get_runtime().get_time());
+    return proposer_.stall_detector.has_stalled();
+  }
   // See WriteCommand.
   bool follows_base() const { return command_->follows_base(); }
 

@@ -41,7 +41,8 @@ Task<Status> OrderedWrite::commit_revision(const WriteRecord& base) {
 // The effect or the answer of such a write depends on its base, so it cannot count as overwritten.
 Task<Status> OrderedWrite::check_cancellation() {
   DODECA_CO_RETURN_IF_ERROR(co_await requester_->check_cancellation());
-  if (!arrival_order_.needs_query()) co_return Status{};
+  // On a contended key, later writes overtake it without any fault.
+  if (!arbiter_.detect_stall() || !arrival_order_.needs_query()) co_return Status{};
   const Result<ArrivalOrder::Position> position = co_await arrival_order_.find_position();
   DODECA_CO_RETURN_IF_ERROR(position);
   if (*position == ArrivalOrder::Position::kOverwritten) co_return make_superseded_error();

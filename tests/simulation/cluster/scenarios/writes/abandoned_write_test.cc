@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "object/bucket_deletion.h"
+#include "object/consensus/stall_detector.h"
 #include "object/multipart/multipart.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "simulation/cluster/harness/test_requester.h"
@@ -154,8 +155,10 @@ class AbandonedWriteTest : public DelayedWriteTest,
     } else {
       partition_ = cluster_.add_partition({{&gateway_}, cluster_.get_nodes()});
     }
-    // A close is visible at once, and the order of arrival only beyond kMaxPromptWriteAge.
-    cluster_.simulator.run_for(fault == Fault::kPartitionAndClose ? 100ms : 300ms);
+    // A close is visible at once. The order of arrival counts only after these delays.
+    const Duration min_delay =
+        is_ordered(kind) ? StallDetector::kMaxStepDuration : kMaxPromptWriteAge;
+    cluster_.simulator.run_for(fault == Fault::kPartitionAndClose ? 100ms : min_delay + 50ms);
     if (fault == Fault::kPartitionAndClose) requester_.is_abandoned = [] { return true; };
     const bool has_sent_commit = !is_ordered(kind) && requester_.check_count > 0;
     EXPECT_TRUE(write_promptly(later_kind, "later") ||
@@ -331,6 +334,31 @@ TEST_F(DelayedWriteTest, DoesNotUndoALaterDeletionThatIsCollectedAndForgotten) {
   restart_owners();
   EXPECT_TRUE(has_error_code(run_delayed_write(Kind::kPut), ErrorCode::kSuperseded));
   EXPECT_EQ(read_label(), "deleted");
+}
+
+Task<> write_until(Machine& gateway, Target target, Kind kind, TimePoint end_time,
+                   Duration& max_duration, int& finished_count) {
+  while (gateway.process->get_time() < end_time) {
+    TestRequester requester(gateway.process->get_time());
+    const Status status = co_await run_write(gateway, target, kind, "label", &requester);
+    EXPECT_TRUE(status) << status.error().message;
+    max_duration = std::max(max_duration, gateway.process->get_time() - requester.arrival.max_time);
+  }
+  ++finished_count;
+}
+
+TEST_F(DelayedWriteTest, ContendedKeyRefusesNoWriteWithoutAFault) {
+  constexpr int kWriterCount = 48;
+  Duration max_duration{};
+  int finished_count = 0;
+  for (int index = 0; index < kWriterCount; ++index) {
+    Machine& gateway = *cluster_.get_gateways()[index % 2];
+    gateway.process->spawn(
+        write_until(gateway, target_, index % 8 == 0 ? Kind::kRevision : Kind::kConditionalPut,
+                    gateway.process->get_time() + 5s, max_duration, finished_count));
+  }
+  ASSERT_TRUE(cluster_.wait_until([&] { return finished_count == kWriterCount; }, 60s));
+  EXPECT_GT(max_duration, StallDetector::kMaxStepDuration);
 }
 
 TEST(AbandonedBucketDeletionTest, LeavesTheBucketWritable) {
