@@ -36,6 +36,8 @@ KEY_HISTORY = "src/node/services/key_history_table.cc"
 PAXOS_DRIVER = "src/object/consensus/paxos_driver.cc"
 OWNER_DATES = "src/store/index/log_applier_dates.cc"
 DATES = "src/record/version_date.cc"
+GATEWAYS = "src/monitor/leader/reachability_tracker.cc"
+LINK_SCENARIOS = "UnreachableNodeTest.*:GatewayReadinessTest.*"
 WITNESS_SERVICE = "src/monitor/services/witness_service.cc"
 
 REMOVALS = {
@@ -171,6 +173,23 @@ REMOVALS = {
     "date-format-3": Removal(
         DATES, "attributes.modification_time - date != kPackedFraction", "true"
     ),
+    "gateway-reachability": Removal(
+        "src/map/reachability.cc", "if (!has_unreachable_nodes()) return", "return", LINK_SCENARIOS
+    ),
+    "gateway-probe": Removal(
+        GATEWAYS, "entry.second.completed_probe.start_time < min_time", "false", LINK_SCENARIOS
+    ),
+    "gateway-discovery": Removal(
+        GATEWAYS, "if (is_discovering(now)) return true;", "", LINK_SCENARIOS
+    ),
+    "gateway-exclusion": Removal(GATEWAYS, "better_count > 0", "false", LINK_SCENARIOS),
+    "gateway-withdrawal": Removal(
+        "src/monitor/leader/barrier_driver.cc",
+        "!reachability.has_unreachable_nodes()",
+        "true",
+        LINK_SCENARIOS,
+    ),
+    "gateway-steady-node": Removal(GATEWAYS, "!is_running(node)", "!is_running", LINK_SCENARIOS),
     "dirty": Removal(FEEDS, "get_announcement_time(read.key_hash) >= read.mark.time", "false"),
     "feed-start": Removal(
         FEEDS, "if (feed.start_time > read.mark.time) continue;", "", "*RestartedMonitorDoesNot*"
