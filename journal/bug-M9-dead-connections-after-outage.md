@@ -60,7 +60,10 @@ Probing after any unanswered ping was rejected again, because of saturated links
 A model-made review found that a server with 32 MiB of unsent replies reads no frames, and so never reset. It now asks the kernel every 100 ms when input last arrived, and treats that like a frame.
 `RpcCallTest.CongestedServerInBackoffEndsTheConnectionOnlyAfterAnOutage` failed before. If unread requests have also filled the receive window, nothing arrives, and the connection
 still ends only at the next retransmission, or after a call and a ping have timed out.
-This remains open, and no fix was tried. `CongestedServerWithAFullReceiveWindowEndsTheConnectionAfterAnOutage` is the expected failure; we have not tried it on real processes.
+
+The server now always reads. While it is congested it defers the requests, and charges them to the existing limit of 64 MiB per method, so the kernel is no longer polled.
+`CongestedServerWithAFullReceiveWindowEndsTheConnectionAfterAnOutage` was the expected failure; we have not tried the case on real processes.
+Request credits on the client were rejected by reading: a call that times out would return its credit while the server still holds the request, and older clients have none.
 
 ## The reset on a lossy link is no bug
 

@@ -49,7 +49,6 @@ class FrameStream {
   int count_retransmission_timeouts() const { return stream_->count_retransmission_timeouts(); }
   // Four timeouts take 3 s or more, and TCP's next attempt would come after requests have given up.
   bool is_backing_off() const { return count_retransmission_timeouts() >= 4; }
-  Duration get_input_age() const { return stream_->get_input_age(); }
   void reset_on_close() { stream_->reset_on_close(true); }
   // The version that the handshake has negotiated, or 0.
   std::uint32_t get_wire_version() const { return wire_version_; }

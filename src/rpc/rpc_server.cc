@@ -1,4 +1,5 @@
 #include <boost/container/flat_map.hpp>
+#include <list>
 #include <map>
 
 #include "common/log.h"
@@ -12,17 +13,18 @@ namespace {
 // overhead stands for the state of a handler, and limits small requests to 16,384.
 constexpr std::size_t kMaxInProgressBytes = 64 << 20;
 constexpr std::size_t kRequestOverheadBytes = 4096;
-// With this many unsent reply bytes, a connection starts no further request.
+// With this many unsent reply bytes, a connection defers its requests. It keeps reading them,
+// because only input shows that the client has returned from an outage.
 constexpr std::size_t kReplyBackpressureBytes = 32 << 20;
 // With this many, the handlers that are still running get their responses replaced by an error.
 constexpr std::size_t kMaxReplyBytes = 128 << 20;
+// Only errors and pongs reach this many, for a client that keeps sending and never reads.
+constexpr std::size_t kMaxUnsentBytes = kMaxReplyBytes + kMaxMessageSize + (16 << 20);
 
 constexpr Duration kAcceptRetryDelay = 100ms;
 // Every gateway polls a monitor more often. A silent connection may be that of a dead host.
 constexpr Duration kClientActivityWindow = 5s;
 constexpr Duration kMinOutageDuration = 2s;
-constexpr Duration kInputPollInterval = 100ms;
-constexpr Duration kInputAgeResolution = 10ms;  // The longest tick of the kernel.
 
 // Tells a partition from a saturated link, which can starve one connection of a host while requests
 // keep arriving on the others.
@@ -110,20 +112,46 @@ class Session {
   }
 
   bool is_congested() const { return !is_closed_ && unsent_bytes_ >= kReplyBackpressureBytes; }
-  Notifier::DeadlineAwaiter wait_for_write(Runtime& runtime, TimePoint deadline) {
-    return batch_written_.wait_until(runtime, deadline);
+  WaitListAwaiter wait_for_write() { return batch_written_.wait(); }
+  Status check_unsent_bytes() const {
+    if (unsent_bytes_ < kMaxUnsentBytes) return {};
+    return make_error(ErrorCode::kOverloaded, "unsent_bytes={} reach the limit of {}",
+                      unsent_bytes_, kMaxUnsentBytes);
+  }
+
+  // A deferred request is charged like a running one.
+  void defer_request(IncomingFrame request) {
+    const Status admission = check_admission(request.header.method);
+    if (!admission) return send_reply(request.header.call_id, Failure(admission.error()));
+    deferred_requests_.emplace_back(*this, std::move(request));
+  }
+  bool has_deferred_request() const { return !deferred_requests_.empty(); }
+  IncomingFrame take_deferred_request() {
+    IncomingFrame request = std::move(deferred_requests_.front().frame);
+    deferred_requests_.pop_front();
+    return request;
   }
 
   bool is_closed() const { return is_closed_; }
   void close() {
     is_closed_ = true;
     queue_.clear();
+    deferred_requests_.clear();
   }
 
  private:
+  struct DeferredRequest {
+    DeferredRequest(Session& session, IncomingFrame request)
+        : frame(std::move(request)), charge(session, frame.header) {}
+
+    IncomingFrame frame;
+    RequestCharge charge;
+  };
+
   const std::uint32_t wire_version_;
   const WireVersionRange& accepted_versions_;
   boost::container::flat_map<MethodId, std::size_t> in_progress_bytes_;
+  std::list<DeferredRequest> deferred_requests_;  // In order of arrival.
   std::vector<OutgoingFrame> queue_;
   std::size_t unsent_bytes_ = 0;  // Of `queue_` and of the write in progress.
   bool is_closed_ = false;
@@ -224,32 +252,32 @@ class ListeningRpcServer final : public RpcServer {
     TimePoint frame_time = runtime_.get_time();
     HostActivity& activity =
         host_activities_.try_emplace(address.host, HostActivity{frame_time}).first->second;
-    const auto record_input = [&]() -> Status {
-      const TimePoint previous_frame_time = std::exchange(frame_time, runtime_.get_time());
-      activity.record_frame(frame_time);
-      if (activity.outage_end_time <= previous_frame_time || !stream.is_backing_off()) return {};
-      // Every reply, and a FIN, would wait for the next retransmission. The client cannot tell
-      // that from a busy server, because its segments are acknowledged.
-      stream.reset_on_close();
-      return make_error(ErrorCode::kTimeout, "the client has returned during TCP's backoff");
-    };
+    TaskScope deferred_dispatch;
     while (!session->is_closed()) {
       Result<IncomingFrame> frame = co_await stream.read_frame(kMaxMessageSize, kNoDeadline);
       DODECA_CO_RETURN_IF_ERROR(frame);
-      DODECA_CO_RETURN_IF_ERROR(record_input());
-      while (session->is_congested()) {
-        const TimePoint start_time = runtime_.get_time();
-        if (co_await session->wait_for_write(runtime_, start_time + kInputPollInterval)) continue;
-        // The frames stay unread, but the kernel knows when they have arrived.
-        if (runtime_.get_time() - stream.get_input_age() > start_time - kInputAgeResolution) {
-          DODECA_CO_RETURN_IF_ERROR(record_input());
-        }
+      const TimePoint previous_frame_time = std::exchange(frame_time, runtime_.get_time());
+      activity.record_frame(frame_time);
+      if (activity.outage_end_time > previous_frame_time && stream.is_backing_off()) {
+        // Every reply, and a FIN, would wait for the next retransmission. The client cannot tell
+        // that from a busy server, because its segments are acknowledged.
+        stream.reset_on_close();
+        co_return make_error(ErrorCode::kTimeout, "the client has returned during TCP's backoff");
       }
+      DODECA_CO_RETURN_IF_ERROR(session->check_unsent_bytes());
       if (frame->header.type == FrameType::kRequest) {
         if (stream.get_wire_version() < credentials_.wire_versions.max_version) {
           outdated_clients_[address] = runtime_.get_time();
         }
-        dispatch_request(session, std::move(*frame));
+        // An unknown method has nothing to wait for, and must not get a limit of its own.
+        if ((session->is_congested() || session->has_deferred_request()) &&
+            methods_.contains(frame->header.method)) {
+          session->defer_request(std::move(*frame));
+          if (deferred_dispatch.empty())
+            deferred_dispatch.spawn(dispatch_deferred_requests(session));
+        } else {
+          dispatch_request(session, std::move(*frame));
+        }
       } else if (frame->header.type == FrameType::kPing) {
         session->send_frame(OutgoingFrame::create(FrameType::kPong));
       } else {
@@ -258,6 +286,16 @@ class ListeningRpcServer final : public RpcServer {
       }
     }
     co_return {};
+  }
+
+  Task<> dispatch_deferred_requests(std::shared_ptr<Session> session) {
+    while (session->has_deferred_request()) {
+      if (session->is_congested()) {
+        co_await session->wait_for_write();
+      } else {
+        dispatch_request(session, session->take_deferred_request());
+      }
+    }
   }
 
   void dispatch_request(const std::shared_ptr<Session>& session, IncomingFrame request) {

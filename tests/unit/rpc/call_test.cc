@@ -1,5 +1,4 @@
 #include "simulated_rpc_fixture.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -210,7 +209,7 @@ TEST_F(RpcCallTest, CongestedServerWithAFullReceiveWindowEndsTheConnectionAfterA
   std::ignore = start_call(EchoRequest{}, 1h);
   simulator.run_for(5s);
   network.heal_partitions();
-  EXPECT_KNOWN_BUG("M9", count_errors(futures, ErrorCode::kUnavailable) == 6);
+  EXPECT_EQ(count_errors(futures, ErrorCode::kUnavailable), 6);
 }
 
 TEST_F(RpcCallTest, ClientWithoutCpuTimeCompletesEachHandshakeOnItsFirstConnection) {
@@ -314,6 +313,23 @@ TEST_F(RpcCallTest, ServerStopsExecutingForFrozenClient) {
   EXPECT_EQ(service->request_sizes.size(), 1 + 4);
   client_process.resume();
   EXPECT_EQ(count_errors(futures, ErrorCode::kOverloaded), 0);
+}
+
+TEST_F(RpcCallTest, CongestedServerDefersBoundedRequestsInOrder) {
+  ASSERT_TRUE(run_call());
+  network.block_link(kAddress.host, client_process.get_host());
+  std::vector<EchoFuture> futures = start_calls(4, EchoRequest{.response_size = 8 * kMiB}, 1h);
+  std::vector<std::size_t> expected_sizes(1 + 4);
+  for (std::size_t index = 0; index < 10; ++index) {
+    simulator.run_for(100ms);
+    futures.push_back(start_call(EchoRequest{make_payload(8 * kMiB + index)}, 1h));
+    if (index < 8) expected_sizes.push_back(8 * kMiB + index);
+  }
+  simulator.run_for(100ms);
+  EXPECT_EQ(service->request_sizes.size(), 1 + 4);
+  network.heal_partitions();
+  EXPECT_EQ(count_errors(futures, ErrorCode::kOverloaded), 2);
+  EXPECT_EQ(service->request_sizes, expected_sizes);
 }
 
 TEST_F(RpcCallTest, ServerBoundsRepliesOfRunningHandlers) {
