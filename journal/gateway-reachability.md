@@ -45,6 +45,7 @@ The pings use the relay threads' connections, so they open none that a busy gate
 - A ping has 1,600 bytes of padding. Without it, a path that loses only large packets passes the probe.
 - A late ping alone does not make a node unreachable; the connection must be silent too. Otherwise a saturated link would remove its gateway.
 - The leader believes a report only of a node whose heartbeats have been steady for 4 s. A node that is frozen or has just returned only delays a request.
+- A refusal waits for the probe too. The first version refused for 3 s on the last report of a gateway that had been stopped, as the refusal itself advises.
 - The probe precedes the pending state, like the write probe. A second probe before the grant would lengthen every barrier by up to 0.75 s, so the grant uses the running reports.
 
 ## Costs
@@ -59,3 +60,4 @@ A gateway that cannot reach the leader, even through another monitor, is unknown
 
 `UnreachableNodeTest`, `GatewayReadinessTest` and `test_gateway_links.py`. `tools/remove_rules.py` has the rules `gateway-*`.
 `CatchUpPacingTest` assumed that the gateway had no open connection before its partition; its set-up now resets them.
+`test_grant_repairs_recent_ten_piece_writes` relied on the unsafe grant; it now kills its gateway before the request instead of after it.

@@ -128,10 +128,11 @@ def test_grant_repairs_recent_ten_piece_writes(
     objects = cluster.create_objects()
     firewall.partition_hosts(cluster.get_hosts("gateway"), cluster.get_hosts("r07", "r08"))
     objects.put_mixed_objects("recent")
+    # While the gateway runs, the lease is unsafe. A new process also has no buffered pieces to
+    # deliver after the partition.
+    cluster.control_processes("kill", "gw1")
     cluster.request_lease("r09", "r10")
     cluster.control_processes("kill", "r09", "r10", "r11", "r12")
-    # A new gateway process has no buffered pieces to deliver after the partition.
-    cluster.control_processes("kill", "gw1")
     firewall.heal_partitions()
     for key in objects.bodies:
         location = cluster.query_json("object", "locate", objects.bucket, key)

@@ -107,15 +107,14 @@ LeaseEvaluation evaluate_leases(const LeaderContext& context, const FailureDetec
   return evaluation;
 }
 
-bool is_safe_after_switches(const LeaseEvaluation& evaluation) {
-  return evaluation.pieces.outcome <= AdmissionOutcome::kAwaitsSwitches &&
-         evaluation.monitors.is_safe && evaluation.foreign_nodes.empty();
-}
-
 bool awaits_gateways(const LeaderContext& context, const FailureDetector& detector,
                      const LeaseEvaluation& evaluation, TimePoint min_time) {
-  return evaluation.pieces.affected_group_count > 0 &&
-         detector.get_gateways().awaits_probe(min_time, context.get_time());
+  const bool depends_on_gateways = evaluation.pieces.outcome == AdmissionOutcome::kUnsafe
+                                       ? !evaluation.pieces.unreachable_nodes.empty()
+                                       : evaluation.pieces.affected_group_count > 0 &&
+                                             evaluation.monitors.is_safe &&
+                                             evaluation.foreign_nodes.empty();
+  return depends_on_gateways && detector.get_gateways().awaits_probe(min_time, context.get_time());
 }
 
 // A pending lease already stops its nodes from counting toward writes. Beside a failure that is not
@@ -147,7 +146,8 @@ NodeSet find_unconfirmed_nodes(const LeaderContext& context, const FailureDetect
 MaintenanceResponse check_leases(const LeaderContext& context, const FailureDetector& detector,
                                  const LeaseSelection& selection) {
   const LeaseEvaluation evaluation = evaluate_leases(context, detector, selection);
-  if (!is_safe_after_switches(evaluation)) {
+  if (evaluation.pieces.outcome > AdmissionOutcome::kAwaitsSwitches ||
+      !evaluation.monitors.is_safe || !evaluation.foreign_nodes.empty()) {
     return make_lease_refusal(context, detector, selection, evaluation, {});
   }
   MaintenanceResponse response = make_lease_response(context, detector, selection);

@@ -37,8 +37,8 @@ Result<LeaseSelection> resolve_lease_selection(const ClusterMap& map, const Node
 NodeSet select_nodes_to_admit(const ClusterMap& map, NodeSet nodes);
 LeaseEvaluation evaluate_leases(const LeaderContext& context, const FailureDetector& detector,
                                 const LeaseSelection& selection);
-bool is_safe_after_switches(const LeaseEvaluation& evaluation);
-// Returns whether a gateway has yet to ping the nodes after `min_time`.
+// Returns whether a gateway has yet to ping the nodes after `min_time`, and its result matters. A
+// refusal waits for it too, because the gateway may have stopped since its last report.
 bool awaits_gateways(const LeaderContext& context, const FailureDetector& detector,
                      const LeaseEvaluation& evaluation, TimePoint min_time);
 // Returns the nodes that have not answered a gateway and, if `min_probe_time` is set, those without

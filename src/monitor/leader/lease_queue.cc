@@ -76,7 +76,7 @@ Task<Result<MaintenanceResponse>> LeaseQueue::drive_request(QueueEntry& entry) {
     const LeaseStep step = advance_lease_request(entry.state, gather_evidence(entry));
     entry.state = step.state;
     entry.reservation = make_reservation(entry);
-    if (entry.state.ready_time) detector_.get_gateways().request_probe(*entry.state.ready_time);
+    detector_.get_gateways().request_probe(entry.get_min_probe_time());
     switch (step.action) {
       case LeaseAction::kEvaluate:
         break;
@@ -162,9 +162,9 @@ LeaseEvidence LeaseQueue::gather_evidence(const QueueEntry& entry) const {
           .has_barrier = context_.map.barrier.has_value(),
           .has_monitor_change = context_.monitor_change_count > 0,
           .needs_unconfirmed_node = !entry.unconfirmed_nodes.empty(),
+          .awaits_monitor_replies = ready_time && awaits_monitor_replies(entry),
           .awaits_gateways =
-              ready_time && awaits_gateways(context_, detector_, evaluation, *ready_time),
-          .awaits_monitor_replies = ready_time && awaits_monitor_replies(entry)};
+              awaits_gateways(context_, detector_, evaluation, entry.get_min_probe_time())};
 }
 
 MonitorSafety LeaseQueue::get_monitor_safety(const QueueEntry& entry) const {

@@ -40,6 +40,7 @@ class LeaseQueue {
   // A lease request in progress.
   struct QueueEntry : UnlinkingListHook {
     QueueEntry(RequestMaintenanceRequest new_request, TimePoint now);
+    TimePoint get_min_probe_time() const { return state.ready_time.value_or(start_time); }
 
     RequestMaintenanceRequest request;
     TimePoint start_time;

@@ -61,7 +61,7 @@ std::optional<LeaseAction> find_refusal(LeaseRequestState& state, const LeaseEvi
       (is_overdue || evidence.now >= *state.missing_evidence_time + evidence.barrier_timeout)) {
     return LeaseAction::kRefuseForUnconfirmedNodes;
   }
-  if (is_overdue || !is_ready) return LeaseAction::kRefuseForTimeout;
+  if (is_overdue || (!is_ready && !evidence.awaits_gateways)) return LeaseAction::kRefuseForTimeout;
   return std::nullopt;
 }
 
@@ -134,8 +134,9 @@ void LeaseRequestState::leave_barrier(BarrierResult result) {
 LeaseStep advance_lease_request(LeaseRequestState state, const LeaseEvidence& evidence) {
   DODECA_CHECK(!state.is_in_barrier());
   const LeaseAction action = choose_action(state, evidence);
-  const Duration interval =
-      state.phase == Phase::kReady ? kReadyRecheckInterval : kQueuedRecheckInterval;
+  const Duration interval = state.phase == Phase::kReady || evidence.awaits_gateways
+                                ? kReadyRecheckInterval
+                                : kQueuedRecheckInterval;
   return {state, action, std::min(state.deadline, evidence.now + interval)};
 }
 

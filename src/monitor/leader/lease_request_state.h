@@ -102,8 +102,9 @@ struct LeaseEvidence {
 
   // What has happened since the state's ready_time and min_reply_round. Only for kReady.
   bool needs_unconfirmed_node = false;
-  bool awaits_gateways = false;
   bool awaits_monitor_replies = false;
+  // For kQueued: the nodes that block it were unreachable only in reports before its arrival.
+  bool awaits_gateways = false;
 };
 
 enum class LeaseAction : std::uint8_t {

@@ -28,8 +28,6 @@ Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
     selection->reserved_monitor = queue_.get_reserved_monitor();
     selection->reserved_hosts = queue_.get_reserved_hosts();
     const LeaseEvaluation evaluation = evaluate_leases(context_, detector_, *selection);
-    if (!is_safe_after_switches(evaluation))
-      co_return check_leases(context_, detector_, *selection);
     if (!awaits_gateways(context_, detector_, evaluation, start_time)) {
       const NodeSet nodes =
           find_unconfirmed_nodes(context_, detector_, *selection, evaluation, std::nullopt);

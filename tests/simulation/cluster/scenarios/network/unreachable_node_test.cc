@@ -28,9 +28,13 @@ class GatewayLinkCluster : public ScriptedCluster {
  public:
   explicit GatewayLinkCluster(ClusterOptions options = {}, std::uint64_t seed = 1)
       : ScriptedCluster(std::move(options), seed) {
+    add_map_observer([this](const ClusterMap&, const ClusterMap& map) {
+      has_had_barrier_ |= map.barrier.has_value();
+    });
     simulator.run_for(5s);
   }
 
+  bool has_had_barrier() const { return has_had_barrier_; }
   Machine& get_gateway(int index) const { return *get_gateways()[index]; }
   MachineList list_nodes(const Racks& racks) const {
     MachineList nodes = get_nodes();
@@ -75,6 +79,7 @@ class GatewayLinkCluster : public ScriptedCluster {
   }
 
  private:
+  bool has_had_barrier_ = false;
   std::list<std::optional<Result<MaintenanceResponse>>> responses_;
 };
 
@@ -94,16 +99,12 @@ TEST(UnreachableNodeTest, LeaseThatNeedsTheNodeNeverBecomesPending) {
     for (const Duration delay : {0s, 10s}) {
       SCOPED_TRACE(fmt::format("direction={} delay={}", to_integer(direction), delay / 1s));
       GatewayLinkCluster cluster;
-      bool has_barrier = false;
-      cluster.add_map_observer([&](const ClusterMap&, const ClusterMap& map) {
-        has_barrier |= map.barrier.has_value();
-      });
       cluster.cut_racks({"r12"}, {}, direction);
       cluster.simulator.run_for(delay);
       const MaintenanceResponse response = cluster.request_racks({"r07", "r08"});
       ASSERT_NO_FATAL_FAILURE(expect_refusal_for_r12(response, "gw1, gw2"));
       EXPECT_EQ(response.refusal->safe_nodes.size(), 1);
-      EXPECT_FALSE(has_barrier);
+      EXPECT_FALSE(cluster.has_had_barrier());
     }
   }
 }
@@ -117,6 +118,7 @@ TEST(UnreachableNodeTest, LeaseInALargeClusterAwaitsAProbeOfEveryNode) {
   const MaintenanceResponse response = cluster.request_racks({"r07", "r08"});
   ASSERT_TRUE(response.refusal);
   EXPECT_THAT(response.refusal->message, HasSubstr("cannot reach " + node->name));
+  EXPECT_FALSE(cluster.has_had_barrier());
 
   cluster.add_partition({{&cluster.get_gateway(1)}, cluster.get_nodes()});
   EXPECT_TRUE(cluster.wait_until([&] { return !cluster.is_ready(1); }, 5s));
@@ -156,6 +158,7 @@ TEST(UnreachableNodeTest, NewLeaderWaitsForTheGateways) {
   cluster.remove_partition(partition);
   ASSERT_TRUE(cluster.wait_until([&] { return response.has_value(); }, 30s));
   expect_refusal_for_r12(response->value(), "gw1, gw2");
+  EXPECT_FALSE(cluster.has_had_barrier());
 }
 
 TEST(UnreachableNodeTest, CutDuringTheBarrierWithdrawsTheLease) {
@@ -214,6 +217,17 @@ TEST(UnreachableNodeTest, EachGatewayIsCountedByItself) {
   EXPECT_FALSE(cluster.request_racks({"r07"}).refusal);
   EXPECT_TRUE(cluster.can_write(0) && cluster.can_write(1));
   EXPECT_TRUE(cluster.request_racks({"r11"}).refusal);
+}
+
+TEST(UnreachableNodeTest, LastReportOfAStoppedGatewayRefusesNothing) {
+  for (const bool is_check : {false, true}) {
+    GatewayLinkCluster cluster;
+    cluster.cut_racks({"r12"}, {&cluster.get_gateway(1)});
+    cluster.simulator.run_for(10s);
+    cluster.crash_machine(cluster.get_gateway(1), CrashMode::kKill);
+    const Racks racks = {"r07", "r08"};
+    EXPECT_FALSE((is_check ? cluster.check_racks(racks) : cluster.request_racks(racks)).refusal);
+  }
 }
 
 TEST(UnreachableNodeTest, NoSwitchTakesTheTenthReachablePiece) {
