@@ -42,7 +42,8 @@ HAProxy moves no open connection, so a gateway that is not ready also closes eac
 The rotation takes 8 s on 1,000 nodes. It bounds only how late an idle cluster's status is: a node that leaves a client's call unanswered is pinged at once, and no lease relies on the rotation.
 The pings use the relay threads' connections, so they open none that a busy gateway lacks. The leader gets two reports per gateway and second.
 
-- A ping has 1,600 bytes of padding. Without it, a path that loses only large packets passes the probe.
+- A ping is padded, because a path with a wrong MTU loses only large packets. The first version padded only the request, to 1,600 bytes. In an independent model-run test, a gateway that received no large packet
+  was ready half of the time, and a loss above 4,000 bytes passed the probe. The node now returns the padding, which has 9,216 bytes except in the rotation.
 - A late ping alone does not make a node unreachable; the connection must be silent too. Otherwise a saturated link would remove its gateway.
 - The leader believes a report only of a node whose heartbeats have been steady for 4 s. A node that is frozen or has just returned only delays a request.
 - A refusal waits for the probe too. The first version refused for 3 s on the last report of a gateway that had been stopped, as the refusal itself advises.

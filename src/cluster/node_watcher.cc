@@ -11,6 +11,9 @@ constexpr Duration kCheckInterval = 250ms;
 // The rotation pings a node once per kRotationInterval, or less often in a large cluster.
 constexpr Duration kRotationInterval = 1s;
 constexpr std::size_t kMaxRotationPingCount = 32;  // Per check.
+// The pings of the rotation exceed an Ethernet frame, and all others a jumbo frame.
+constexpr std::size_t kRotationPaddingSize = 1600;
+constexpr std::size_t kFullPaddingSize = 9216;
 constexpr Duration kLateReplyDelay = 500ms;
 // On a congested link a ping is late too, but other bytes keep arriving.
 constexpr Duration kMinConnectionSilence = 2s;
@@ -105,7 +108,7 @@ Task<> NodeWatcher::run_checks() {
         std::min((ids.size() + kChecksPerRotation - 1) / kChecksPerRotation, kMaxRotationPingCount);
     for (std::size_t index = 0; index < ping_count; ++index) {
       const NodeId id = ids[rotation_index++ % ids.size()];
-      if (!nodes_[to_integer(id)].unanswered_ping_time) send_ping(id);
+      if (!nodes_[to_integer(id)].unanswered_ping_time) send_ping(id, kRotationPaddingSize);
     }
     co_await runtime_.sleep_for(kCheckInterval);
   }
@@ -116,10 +119,11 @@ bool NodeWatcher::check_node(NodeId node) {
   const Duration connection_silence =
       connection_.get_rpc_client().get_unresponsive_duration(state.address);
   if (!state.unanswered_ping_time) {
-    if (!state.answered_ping_time || connection_silence >= kCheckInterval) send_ping(node);
+    if (!state.answered_ping_time || connection_silence >= kCheckInterval)
+      send_ping(node, kFullPaddingSize);
     return false;
   }
-  if (state.pending_count == 0) send_ping(node);
+  if (state.pending_count == 0) send_ping(node, kFullPaddingSize);
   const bool was_late = state.silence >= kLateReplyDelay;
   state.silence = std::min(runtime_.get_time() - *state.unanswered_ping_time,
                            state.silence + 2 * kCheckInterval);
@@ -143,28 +147,29 @@ void NodeWatcher::update_isolation() {
 
 void NodeWatcher::ping_all_nodes() {
   for (const NodeId id : update_nodes()) {
-    if (nodes_[to_integer(id)].silence < kLateReplyDelay) send_ping(id);
+    if (nodes_[to_integer(id)].silence < kLateReplyDelay) send_ping(id, kFullPaddingSize);
   }
 }
 
-void NodeWatcher::send_ping(NodeId node) {
+void NodeWatcher::send_ping(NodeId node, std::size_t padding_size) {
   NodeState& state = nodes_[to_integer(node)];
   ++state.pending_count;
   state.last_ping_time = runtime_.get_time();
   if (!state.unanswered_ping_time) state.unanswered_ping_time = state.last_ping_time;
   connection_.get_rpc_client()
-      .prepare_call(state.address, GatewayPingRequest{}, kPingTimeout)
-      .set_callback([this, node, address = state.address,
-                     send_time = state.last_ping_time](const Result<EmptyResponse>& reply) {
-        if (nodes_[to_integer(node)].address == address) record_ping_result(node, send_time, reply);
+      .prepare_call(state.address, GatewayPingRequest{std::string(padding_size, '\0')},
+                    kPingTimeout)
+      .set_callback([this, node, address = state.address, send_time = state.last_ping_time](
+                        const Result<GatewayPingRequest::Response>& reply) {
+        if (nodes_[to_integer(node)].address == address)
+          record_ping_result(node, send_time, reply.has_value());
       });
 }
 
-void NodeWatcher::record_ping_result(NodeId node, TimePoint send_time,
-                                     const Result<EmptyResponse>& reply) {
+void NodeWatcher::record_ping_result(NodeId node, TimePoint send_time, bool has_reply) {
   NodeState& state = nodes_[to_integer(node)];
   state.pending_count = std::max(state.pending_count - 1, 0);
-  if (!reply) return;
+  if (!has_reply) return;
   state.answered_ping_time = send_time;
   state.unanswered_ping_time =
       send_time < state.last_ping_time ? std::optional(state.last_ping_time) : std::nullopt;

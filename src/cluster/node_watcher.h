@@ -46,9 +46,9 @@ class NodeWatcher {
   // Returns whether the reply of `node` has just become late.
   bool check_node(NodeId node);
   void update_isolation();
-  void send_ping(NodeId node);
+  void send_ping(NodeId node, std::size_t padding_size);
   void ping_all_nodes();
-  void record_ping_result(NodeId node, TimePoint send_time, const Result<EmptyResponse>& reply);
+  void record_ping_result(NodeId node, TimePoint send_time, bool has_reply);
   // Returns the nodes of the map that are not removed, each of which then has a NodeState.
   std::vector<NodeId> update_nodes();
 

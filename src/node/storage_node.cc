@@ -17,6 +17,7 @@
 #include "node/services/record_service.h"
 #include "node/services/recovery_service.h"
 #include "node/services/write_service.h"
+#include "protocol/reachability_protocol.h"
 #include "store/unreadable_index.h"
 
 namespace dodeca {
@@ -34,7 +35,10 @@ Task<Status> seed_map_archive(Directory& data_directory, Directory& fast_directo
   co_return co_await replace_file(fast_directory, MapArchive::kFileName, {*content});
 }
 
-Task<Result<EmptyResponse>> answer_ping(PingRequest /*request*/) { co_return EmptyResponse{}; }
+// A PingRequest of a peer decodes as one without padding.
+Task<Result<GatewayPingRequest::Response>> answer_ping(GatewayPingRequest request) {
+  co_return GatewayPingRequest::Response{std::move(request.padding)};
+}
 
 class StorageNodeImplementation : public StorageNode {
  public:
@@ -75,7 +79,7 @@ class StorageNodeImplementation : public StorageNode {
     server_->register_handler<GetMapRequest>(tasks_, [this](GetMapRequest request) {
       return connection_.get_map_history().serve_request(request);
     });
-    server_->register_handler<PingRequest>(tasks_, answer_ping);
+    server_->register_handler<GatewayPingRequest>(tasks_, answer_ping);
     tasks_.spawn(watch_store());
     tasks_.spawn(send_health_reports(
         runtime, "node " + options.name, options.get_certificates,

@@ -12,15 +12,16 @@ inline constexpr Duration kReachabilityReportInterval = 500ms;
 // A gateway regards a node as unreachable after this time without a reply.
 inline constexpr Duration kNodeSilenceTimeout = 2500ms;
 
-// A PingRequest that takes the connection of the clients' requests. The node skips the padding.
+// A PingRequest that takes the connection of the clients' requests. A path with a wrong MTU loses
+// only large packets, so the node returns the padding. Release 0.3 returns none.
 struct GatewayPingRequest {
   static constexpr MethodId kMethod = MethodId::kPing;
   static constexpr bool kIsRelayed = true;
-  using Response = EmptyResponse;
+  struct Response {
+    std::string padding;
+  };
 
-  // Exceeds an Ethernet frame, because a path with a wrong MTU loses only large packets.
-  static constexpr std::size_t kPaddingSize = 1600;
-  std::string padding = std::string(kPaddingSize, '\0');
+  std::string padding;
 };
 
 // The placement groups in which a gateway reaches too few owners. Lower is better.

@@ -111,18 +111,22 @@ def test_lease_that_needs_an_unreachable_node_is_refused(
     assert cluster.get_traffic("rebuilt_bytes") == 0
 
 
-@pytest.mark.parametrize("fault", ["replies", "large packets"])
+@pytest.mark.parametrize(
+    "is_reply_lost, min_packet_size", [(True, 0), (False, 1500), (True, 1500), (False, 8950)]
+)
 def test_check_and_roll_wait_for_the_link_of_one_idle_gateway(
-    firewall: Firewall, start_cluster: ClusterFactory, tmp_path: Path, fault: str
+    firewall: Firewall,
+    start_cluster: ClusterFactory,
+    tmp_path: Path,
+    is_reply_lost: bool,
+    min_packet_size: int,
 ) -> None:
     cluster = start_cluster("--groups=16", "--gateways=2", "--gateway-threads=1")
     client = MonitoringClient(cluster)
     wait_until(lambda: client.check_health("gw2") == 200, "gw2 is ready")
     gateway, node = cluster.get_hosts("gw2"), cluster.get_hosts("r12")
-    if fault == "replies":
-        firewall.drop_packets(node, gateway)
-    else:
-        firewall.drop_packets(gateway, node, "meta length > 1500")
+    sources, destinations = (node, gateway) if is_reply_lost else (gateway, node)
+    firewall.drop_packets(sources, destinations, f"meta length > {min_packet_size}")
     arguments = ("maintenance", "check", "--rack=r07", "--rack=r08", "--duration=1h")
     result = cluster.run_command(*arguments, check=False)
     assert result.returncode == EXIT_REFUSED
@@ -170,6 +174,18 @@ def test_haproxy_avoids_a_gateway_that_reaches_no_node(
         lambda: put_object(direct_client) == 200 and direct_client.connection.sock is not None,
         "gw2 keeps its connections open again",
     )
+
+
+def test_gateway_that_receives_no_large_packet_stays_unready(
+    firewall: Firewall, cluster: ObservedCluster
+) -> None:
+    client = MonitoringClient(cluster)
+    wait_until(lambda: client.check_health("gw1") == 200, "gw1 is ready")
+    firewall.drop_packets(cluster.get_hosts("node"), cluster.get_hosts("gw1"), "meta length > 1500")
+    wait_until(lambda: client.check_health("gw1") == 503, "gw1 is not ready", 30)
+    # Each new connection completes its handshake.
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: client.check_health("gw1") == 200, "gw1 is ready", 12)
 
 
 def test_haproxy_keeps_gateways_that_can_read_during_a_fault_of_the_cluster(
