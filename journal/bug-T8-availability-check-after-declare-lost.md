@@ -21,3 +21,4 @@ passes with 5 exempt reads. In 256 new seeds, no read was exempt.
 lacked its piece, and two other holders were merely down, 7 reachable and 2 unreachable pieces excused the read: the kind of bug that this checker exists for.
 Now the version must still have 10 stored or damaged slots, and the pieces of nodes that were declared lost must bring the reachable ones to 8.
 `PiecesThatNoDiskHoldsExcuseNoRead` now removes one disk at a time.
+On the schedule of the commit that replaced the check, the seed still passes, with 4 exempt reads. So do 192 new seeds on the present code.
