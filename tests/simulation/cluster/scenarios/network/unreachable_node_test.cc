@@ -41,10 +41,10 @@ class GatewayLinkCluster : public ScriptedCluster {
     std::erase_if(nodes, [&](Machine* node) { return std::ranges::count(racks, node->rack) == 0; });
     return nodes;
   }
-  PartitionHandle cut_racks(const Racks& racks, MachineList gateways = {},
+  PartitionHandle cut_racks(const Racks& racks, const MachineList& gateways = {},
                             Direction direction = Direction::kBoth) {
     return add_partition(
-        {gateways.empty() ? get_gateways() : std::move(gateways), list_nodes(racks), direction});
+        {gateways.empty() ? get_gateways() : gateways, list_nodes(racks), direction});
   }
   bool is_ready(int index) const {
     return get_gateway(index).node_watcher->check_readiness().has_value();
