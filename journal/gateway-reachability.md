@@ -62,3 +62,4 @@ A gateway that cannot reach the leader, even through another monitor, is unknown
 `UnreachableNodeTest`, `GatewayReadinessTest` and `test_gateway_links.py`. `tools/remove_rules.py` has the rules `gateway-*`.
 `CatchUpPacingTest` assumed that the gateway had no open connection before its partition; its set-up now resets them.
 `test_grant_repairs_recent_ten_piece_writes` relied on the unsafe grant; it now kills its gateway before the request instead of after it.
+`test_pieces_missed_by_running_nodes_are_repaired` kills its gateway before it expects 12 available pieces.

@@ -78,6 +78,8 @@ def test_pieces_missed_by_running_nodes_are_repaired(
 
     for key in objects.bodies:
         wait_until(lambda: has_twelve_pieces(key), f"key={key} has 12 pieces")
+    # The status counts no piece that a running gateway cannot reach.
+    cluster.control_processes("kill", "gw1")
     cluster.verify_full_redundancy()
 
 
