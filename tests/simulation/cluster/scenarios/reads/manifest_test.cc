@@ -11,6 +11,8 @@ int count_pieces_after_damage(const std::vector<RowIndex>& rows_by_node) {
   for (std::size_t index = 0; index < rows_by_node.size(); ++index) {
     cluster.get_nodes()[index]->disk->flip_bit(
         "segment-000000000001", rows_by_node[index] * kMaxBlockSize + kMaxBlockSize / 2);
+    // Otherwise the read of another owner's repair can make it repair its piece before its scan.
+    cluster.set_free_bytes(*cluster.get_nodes()[index], 0);
   }
   int piece_count = -1;
   FixityCollector collector(
