@@ -26,7 +26,7 @@ def run_verifier(path: Path, directory: Path, *spin_options: str) -> str:
     return subprocess.run(command, cwd=directory, stdout=subprocess.PIPE, text=True).stdout
 
 
-@pytest.mark.parametrize("path", MODEL_PATHS, ids=lambda path: path.stem)
+@pytest.mark.parametrize("path", MODEL_PATHS, ids=[path.stem for path in MODEL_PATHS])
 def test_rules_keep_the_invariants(path: Path, tmp_path: Path) -> None:
     assert list_removals(path), f"model={path.name} has no WITHOUT_ macro"
     report = run_verifier(path, tmp_path)
