@@ -1,9 +1,12 @@
 """The boto3 client of a local cluster."""
 
+import contextlib
 from typing import Any
+from xml.etree import ElementTree
 
 import boto3
 import urllib3.util.ssl_
+from botocore.awsrequest import AWSResponse
 from botocore.config import Config
 
 from harness.cluster import JsonObject
@@ -17,11 +20,22 @@ REQUEST_TIMEOUT_S = 60
 urllib3.util.ssl_.ALPN_PROTOCOLS = []
 
 
+def parse_embedded_error(http_response: AWSResponse, parsed: JsonObject, **_: object) -> None:
+    """Adds the `Error` document of a slow copy or completion, which follows status 200.
+
+    botocore 1.29 changes that status to 500, but omits the code and the message.
+    """
+    if http_response.status_code == 500 and "Error" not in parsed:
+        with contextlib.suppress(ElementTree.ParseError):  # The body can be truncated.
+            document = ElementTree.fromstring(http_response.content)
+            parsed["Error"] = {element.tag: element.text for element in document}
+
+
 def create_boto_client(
     description: JsonObject, gateway_index: int = 0, attempt_count: int = 1
 ) -> BotoClient:
     """`description` is the content of cluster.json."""
-    return boto3.session.Session().client(
+    client = boto3.session.Session().client(
         "s3",
         endpoint_url=description["endpoints"][gateway_index],
         aws_access_key_id=description["access_key"],
@@ -36,3 +50,5 @@ def create_boto_client(
             s3={"addressing_style": "path"},
         ),
     )
+    client.meta.events.register("after-call.s3", parse_embedded_error)
+    return client
