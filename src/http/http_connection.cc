@@ -46,7 +46,8 @@ Task<HttpResult<void>> HttpConnection::receive_input(TimePoint deadline) {
   co_return {};
 }
 
-Task<bool> HttpConnection::wait_for_hang_up(std::optional<Duration> arrival_age) {
+Task<bool> HttpConnection::wait_for_hang_up(std::optional<Duration> arrival_age,
+                                            Duration min_first_delay) {
   bool may_have_timed_out = max_input_gap_ >= kMinClientTimeout;
   if (arrival_age) {
     // Without an earlier write, a recent date may come from a clock that is ahead.
@@ -64,7 +65,8 @@ Task<bool> HttpConnection::wait_for_hang_up(std::optional<Duration> arrival_age)
   const bool may_be_retransmitted =
       request_count_ == 1 || max_input_gap_ >= kMinRetransmissionTimeout;
   if (!may_have_timed_out && !may_be_retransmitted) co_return false;
-  const Duration delay = stream_->get_hang_up_delay();
+  const Duration delay =
+      std::max(stream_->get_hang_up_delay(), request_count_ == 1 ? min_first_delay : Duration());
   if (may_have_timed_out) {
     co_await probe_client(std::max(delay, kProxyHangUpDelay));
   } else {
@@ -116,6 +118,8 @@ Task<bool> HttpConnection::wait_for_acknowledgement() {
 
 Task<std::optional<HttpResult<HttpRequest>>> HttpConnection::read_request() {
   last_input_time_ = runtime_.get_time();
+  // The first read reopens the TCP window, and further bytes then hide the wait in the socket.
+  if (request_count_ == 0) last_input_time_ -= stream_->get_input_age();
   max_input_gap_ = {};
   if (!parser_.has_input() && !co_await receive_input(runtime_.get_time() + kIdleTimeout)) {
     co_await send_close_message();

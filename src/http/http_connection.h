@@ -36,7 +36,8 @@ class HttpConnection : private HttpExchange {
   Duration get_hang_up_age() const override { return stream_->get_hang_up_age(); }
   bool detect_hang_up() override { return has_failed_probe_ || stream_->detect_hang_up(); }
   TimePoint estimate_min_send_time() const override { return last_input_time_ - max_input_gap_; }
-  Task<bool> wait_for_hang_up(std::optional<Duration> arrival_age) override;
+  Task<bool> wait_for_hang_up(std::optional<Duration> arrival_age,
+                              Duration min_first_delay) override;
   Task<> probe_client(Duration interval);
   Task<bool> send_probe(ProbeKind kind);
   Task<bool> wait_for_acknowledgement();

@@ -106,8 +106,10 @@ class HttpExchange : public RequestBody {
   virtual TimePoint estimate_min_send_time() const = 0;
   // Call once, after the request's last byte and before any response. If the request may have been
   // delayed, waits or probes for a close, and returns whether it came.
-  // `arrival_age` is that of the header, by the client's clock.
-  virtual Task<bool> wait_for_hang_up(std::optional<Duration> arrival_age) = 0;
+  // `arrival_age` is that of the header, by the client's clock. The first request of a connection
+  // waits for at least `min_first_delay`.
+  virtual Task<bool> wait_for_hang_up(std::optional<Duration> arrival_age,
+                                      Duration min_first_delay) = 0;
   // While set, the server may cancel the handler or its response to admit another connection.
   virtual void set_replaceable(bool is_replaceable) = 0;
   // Sends the header and the body of `start` at the first call, and `padding` at each call. Of the

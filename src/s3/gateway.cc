@@ -51,11 +51,11 @@ class ClusterBackend final : public s3::Backend {
   }
   ObjectClient& get_object_client() override { return *client_; }
 
+  // Neither this nor a change of a setting is repeated after a pause: it might undo a later write.
   Task<Status> create_bucket(std::string name, ChangeOrigin origin) override {
     CreateBucketRequest request{std::move(name), connection_.get_runtime().generate_random(),
                                 std::move(origin)};
-    DODECA_CO_RETURN_IF_ERROR(co_await retry_after_pause(
-        [&] { return connection_.call_leader(request, get_deadline()); }));
+    DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(request, get_deadline()));
     co_return {};
   }
 
@@ -82,16 +82,14 @@ class ClusterBackend final : public s3::Backend {
   Task<Status> set_bucket_configuration(SectionChange change, ChangeOrigin origin) override {
     if (get_map()->header.feature_version >= kFeatureVersion4) {
       SetBucketConfigurationRequest request{std::move(change), std::move(origin)};
-      DODECA_CO_RETURN_IF_ERROR(co_await retry_after_pause(
-          [&] { return connection_.call_leader(request, get_deadline()); }));
+      DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(request, get_deadline()));
       co_return {};
     }
     Result<std::vector<CorsRule>> rules = convert_to_version3_rules(change);
     DODECA_CO_RETURN_IF_ERROR(rules);
     SetBucketCorsRequest request{change.bucket_name, change.bucket_id, std::move(*rules),
                                  std::move(origin)};
-    DODECA_CO_RETURN_IF_ERROR(co_await retry_after_pause(
-        [&] { return connection_.call_leader(request, get_deadline()); }));
+    DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(request, get_deadline()));
     co_return {};
   }
 

@@ -13,6 +13,10 @@ constexpr Duration kInputAgeResolution = 10ms;
 constexpr Duration kMaxInputAgeError = 250ms;
 // The longest delay of a request that a signed header allows, and about that of TCP's retries.
 constexpr Duration kMaxUploadDelay = kMaxClockSkew;
+// How long an upload waits for the close of a client that reads no response.
+constexpr Duration kMinUploadCloseDelay = 10ms;
+// A signature that is dated further ahead of its request comes from a wrong clock.
+constexpr Duration kMaxSignerSkew = 1s;
 
 Failure make_close_error() {
   return make_error(ErrorCode::kConnectionLost,
@@ -33,7 +37,7 @@ void WriteRequester::begin_upload(const ObjectKey& key) {
 }
 
 void WriteRequester::mark_closed_upload(Metadata& metadata) const {
-  if (upload_key_ && exchange_.detect_hang_up()) metadata[kUnacknowledgedField] = "1";
+  if (is_closed_on_arrival_) metadata[kUnacknowledgedField] = "1";
 }
 
 // The result before the end of the body only saves work.
@@ -54,8 +58,7 @@ std::optional<Duration> WriteRequester::get_header_age() const {
   const std::optional<WallSeconds> date =
       parse_amz_date(request_.find_header("x-amz-date").value_or(""));
   if (!date) return std::nullopt;
-  const WallSeconds arrival_time =
-      truncate_to_seconds(runtime_.get_wall_time() - (runtime_.get_time() - start_time_));
+  const WallSeconds arrival_time = truncate_to_seconds(convert_to_wall_time(start_time_));
   // An unsigned header may have any date, and Duration holds only 292 years.
   const auto age = std::clamp<std::chrono::seconds>(arrival_time - *date, -1h, 1h);
   // The truncation turns even the smallest negative age into -1 s.
@@ -69,9 +72,11 @@ Task<Status> WriteRequester::finish_request() {
   arrival_ = {now - std::max(age - kInputAgeResolution, Duration()),
               now - std::max(age - kMaxInputAgeError, Duration())};
   DODECA_CO_RETURN_IF_ERROR(check_connection());
-  if (co_await exchange_.wait_for_hang_up(get_header_age())) {
+  if (co_await exchange_.wait_for_hang_up(get_header_age(),
+                                          upload_key_ ? kMinUploadCloseDelay : Duration())) {
     DODECA_CO_RETURN_IF_ERROR(check_connection());
   }
+  is_closed_on_arrival_ = upload_key_ && exchange_.detect_hang_up();
   attempt_tracker_.submit_query();
   co_return {};
 }
@@ -94,14 +99,29 @@ Task<Status> WriteRequester::check_closed_upload() {
   DODECA_CO_RETURN_IF_ERROR(version);
   if (!*version) co_return {};
   const ObjectAttributes& attributes = (*version)->attributes;
-  const Duration max_age =
-      runtime_.get_time() - exchange_.estimate_min_send_time() + kMaxUploadDelay;
   if (attributes.metadata.contains(kUnacknowledgedField) ||
-      attributes.modification_time < runtime_.get_wall_time() - max_age ||
-      (signing_time_ && truncate_to_seconds(attributes.modification_time) <= *signing_time_)) {
+      is_before_upload(attributes.modification_time)) {
     co_return {};
   }
   co_return make_close_error();
+}
+
+// Returns false if the client may have sent the upload before `version_date`.
+bool WriteRequester::is_before_upload(WallTime version_date) const {
+  // The client was still connected at the arrival.
+  if (!is_closed_on_arrival_)
+    return version_date <= convert_to_wall_time(get_arrival().estimated_time);
+  const WallTime min_send_time = convert_to_wall_time(exchange_.estimate_min_send_time());
+  if (version_date < min_send_time - kMaxUploadDelay) return true;
+  if (!signing_time_ || *signing_time_ > convert_to_wall_time(start_time_) + kMaxSignerSkew)
+    return false;
+  // The signer's clock may still be ahead, by less than the delay of the request.
+  return truncate_to_seconds(version_date) <=
+         std::min(*signing_time_, truncate_to_seconds(min_send_time));
+}
+
+WallTime WriteRequester::convert_to_wall_time(TimePoint time) const {
+  return runtime_.get_wall_time() - (runtime_.get_time() - time);
 }
 
 }  // namespace dodeca::s3

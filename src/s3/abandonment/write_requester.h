@@ -41,6 +41,8 @@ class WriteRequester final : public Requester {
   bool detect_close() const;
   std::optional<Duration> get_header_age() const;
   Task<Status> check_closed_upload();
+  bool is_before_upload(WallTime version_date) const;
+  WallTime convert_to_wall_time(TimePoint time) const;
 
   Runtime& runtime_;
   Backend& backend_;
@@ -53,6 +55,7 @@ class WriteRequester final : public Requester {
   bool is_presigned_ = false;                // Also for a form. Only then are the next two set.
   std::optional<WallSeconds> signing_time_;  // Signature Version 2 has none.
   std::unique_ptr<ObjectKey> upload_key_;
+  bool is_closed_on_arrival_ = false;  // Set by finish_request, only with upload_key_.
 };
 
 }  // namespace dodeca::s3

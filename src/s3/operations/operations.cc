@@ -1,6 +1,12 @@
 #include "s3/operations/operations.h"
 
 namespace dodeca::s3 {
+namespace {
+
+// The monitors do not know when a request arrived, so an older one might undo a later change.
+constexpr Duration kMaxBucketWriteAge = 2s;
+
+}  // namespace
 
 ChangeOrigin OperationContext::get_origin() const {
   const std::string address = format_address(exchange.get_remote_address());
@@ -14,7 +20,13 @@ S3Status OperationContext::check_client_waits() const {
 
 Task<Status> OperationContext::wait_for_leader() const {
   DODECA_CO_RETURN_IF_ERROR(co_await backend.refresh_map());
-  co_return co_await requester.check_cancellation();
+  DODECA_CO_RETURN_IF_ERROR(co_await requester.check_cancellation());
+  const Duration age = runtime.get_time() - requester.get_arrival().estimated_time;
+  if (age <= kMaxBucketWriteAge) co_return {};
+  co_return make_error(ErrorCode::kSuperseded,
+                       "the request was delayed for age_ms={}, and a later one may have changed "
+                       "bucket={} meanwhile",
+                       age / 1ms, request.bucket);
 }
 
 Task<S3Status> OperationContext::reserve_memory(std::uint64_t size) {

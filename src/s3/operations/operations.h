@@ -41,6 +41,7 @@ struct OperationContext {
   // Fails for a write whose client has timed out: it may have repeated the write and gone on.
   S3Status check_client_waits() const;
   // Precedes a change of a bucket, so that a wait for the monitors ends with a check of the client.
+  // Returns kSuperseded if the request is too old by then.
   Task<Status> wait_for_leader() const;
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
   Task<S3Status> reserve_memory(std::uint64_t size);

@@ -3,6 +3,7 @@
 
 #include "gateway_fixture.h"
 #include "http/text.h"
+#include "support/known_bug.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -380,6 +381,28 @@ class ClosedUploadTest : public AbandonmentTest {
     simulator_.run_for(2s);
     return get_content("a");
   }
+  // Closes `close_delay` after the last byte of an upload whose stage takes 50 ms. Returns the
+  // content afterwards.
+  std::string upload_and_close_after(Duration close_delay, const std::string& header,
+                                     std::string_view body) {
+    simulator_.run_for(2s);
+    backend_.before_commit = [this] { return server_process_.sleep_for(50ms); };
+    {
+      TestConnection connection = open_connection();
+      EXPECT_TRUE(connection.send_bytes(
+          fmt::format("{}content-length: {}\r\n\r\n{}", header, body.size(), body)));
+      simulator_.run_for(close_delay);
+    }
+    simulator_.run_for(1s);
+    backend_.before_commit = nullptr;
+    return get_content("a");
+  }
+  std::string presign_upload_with_skew(Duration skew) {
+    server_process_.shift_wall_clock(skew);
+    std::string header = presign_upload();
+    server_process_.shift_wall_clock(-skew);
+    return header;
+  }
 };
 
 TEST_F(ClosedUploadTest, IsStoredAlsoOverAnOlderVersionAndThroughAReusedUrl) {
@@ -399,6 +422,53 @@ TEST_F(ClosedUploadTest, DoesNotUndoAWriteFromAfterItsSignature) {
   EXPECT_EQ(upload_and_close(header, "older"), "404 NoSuchKey");
   EXPECT_EQ(send_raw(header + "content-length: 4\r\n\r\nopen").status, 200);
   EXPECT_EQ(upload_and_close(header, "older"), "open") << "the same URL has acknowledged a write";
+}
+
+TEST_F(ClosedUploadTest, WithASignatureFromTheFutureDoesNotUndoARecentAcknowledgedWrite) {
+  const std::string header = presign_upload_with_skew(30s);
+  EXPECT_EQ(upload_and_close(header, "first"), "first");
+  put_object("a", "newer");
+  simulator_.run_for(2s);
+  EXPECT_EQ(upload_and_close(header, "older"), "newer");
+}
+
+// The signature's date has passed when the gateway reads the request.
+TEST_F(ClosedUploadTest, DoesNotUndoAWriteFromAfterItWasSentWhateverItsSignature) {
+  const std::string header = presign_upload_with_skew(5s);
+  std::optional<TestConnection> connection(open_connection());
+  simulator_.run_for(2s);
+  put_object("a", "newer");
+  simulator_.run_for(10s);
+  ASSERT_TRUE(connection->send_bytes(header + "content-length: 5\r\n\r\nolder"));
+  connection.reset();
+  simulator_.run_for(2s);
+  EXPECT_EQ(get_content("a"), "newer");
+}
+
+TEST_F(ClosedUploadTest, IsStoredThroughAReusedUrlIfItsCloseFollowsAfterADelay) {
+  const std::string header = presign_upload();
+  for (const Duration close_delay : {4ms, 0ms, 1ms, 2ms, 0ms, 30ms, 30ms, 200ms, 30ms}) {
+    const std::string body = std::to_string(server_process_.generate_random());
+    EXPECT_EQ(upload_and_close_after(close_delay, header, body), body) << close_delay / 1ms;
+  }
+}
+
+TEST_F(ClosedUploadTest, WithAPromptCloseReplacesOneWithALateClose) {
+  const std::string header = presign_upload();
+  ASSERT_EQ(upload_and_close_after(30ms, header, "first"), "first");
+  EXPECT_KNOWN_BUG("L41", upload_and_close_after(0ms, header, "second") == "second");
+}
+
+TEST_F(ClosedUploadTest, WithALateCloseDoesNotUndoAWriteFromAfterItsArrival) {
+  backend_.before_commit = [this] { return server_process_.sleep_for(200ms); };
+  std::optional<TestConnection> connection(open_connection());
+  ASSERT_TRUE(connection->send_bytes(presign_upload() + "content-length: 5\r\n\r\nolder"));
+  simulator_.run_for(50ms);
+  connection.reset();
+  backend_.before_commit = nullptr;
+  put_object("a", "newer");
+  simulator_.run_for(1s);
+  EXPECT_EQ(get_content("a"), "newer");
 }
 
 TEST_F(ClosedUploadTest, WithSignatureVersion2DoesNotUndoARecentAcknowledgedWrite) {
@@ -460,7 +530,7 @@ TEST_F(LostCloseTest, RepetitionOfAnotherRequestWithTheSameIdCancelsNothing) {
 
 TEST_F(AbandonmentTest, BucketDeletionDoesNotOutlastItsRetry) {
   const Request request{"DELETE", "/bucket"};
-  backend_.before_monitor_request = [this] { return server_process_.sleep_for(5s); };
+  backend_.before_monitor_request = [this] { return server_process_.sleep_for(1500ms); };
   TestConnection& proxy = start_request(add_attempt_headers(request, 1));
   simulator_.run_for(1s);
   backend_.before_monitor_request = nullptr;
@@ -469,6 +539,73 @@ TEST_F(AbandonmentTest, BucketDeletionDoesNotOutlastItsRetry) {
   ASSERT_EQ(get_outcome({"DELETE", "/bucket/a"}), "204");
   EXPECT_EQ(proxy.read_response().status, 503);
   EXPECT_EQ(get_outcome({"HEAD", "/bucket"}), "200");
+}
+
+class DelayedBucketWriteTest : public AbandonmentTest {
+ protected:
+  static Request make_cors_request() {
+    return {"PUT",
+            "/bucket?cors=",
+            {},
+            "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>"
+            "<AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"};
+  }
+  void SetUp() override { backend_.committed_map.header.feature_version = kLatestFeatureVersion; }
+
+  const std::vector<Request> requests_ = {
+      {"PUT", "/new"},
+      make_cors_request(),
+      {"DELETE", "/bucket?cors="},
+      {"PUT",
+       "/bucket?tagging=",
+       {},
+       "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"},
+      {"DELETE", "/bucket?tagging="},
+      {"DELETE", "/bucket"}};
+};
+
+TEST_F(DelayedBucketWriteTest, IsRefusedAfterAPauseAndSucceedsIfItIsRepeated) {
+  for (const Request& request : requests_) {
+    SCOPED_TRACE(request.method + request.target);
+    const ClusterMap initial_map = backend_.committed_map;
+    server_process_.pause();
+    TestConnection& connection = start_request(request);
+    simulator_.run_for(2100ms);
+    server_process_.resume();
+    EXPECT_EQ(connection.read_response().get_outcome(), "503 ServiceUnavailable");
+    EXPECT_TRUE(backend_.committed_map == initial_map);
+    EXPECT_EQ(send_request(request).status / 100, 2);
+  }
+}
+
+TEST_F(DelayedBucketWriteTest, IsRefusedAfterALongWaitForTheLeader) {
+  const ClusterMap initial_map = backend_.committed_map;
+  backend_.before_monitor_request = [this] { return server_process_.sleep_for(3s); };
+  for (const Request& request : requests_) {
+    EXPECT_EQ(get_outcome(request), "503 ServiceUnavailable") << request.method << request.target;
+  }
+  EXPECT_TRUE(backend_.committed_map == initial_map);
+}
+
+// A whole DeleteBucket then takes over 2 s.
+TEST_F(DelayedBucketWriteTest, SucceedsWithSlowMonitors) {
+  backend_.before_monitor_request = [this] { return server_process_.sleep_for(1500ms); };
+  for (const Request& request : requests_) {
+    EXPECT_EQ(send_request(request).status / 100, 2) << request.method << request.target;
+  }
+}
+
+TEST_F(DelayedBucketWriteTest, CommandInTransitDoesNotUndoALaterWrite) {
+  int request_count = 0;
+  // The first request refreshes the map, and the second is the command.
+  backend_.before_monitor_request = [&] {
+    return server_process_.sleep_for(++request_count == 2 ? 3s : 0s);
+  };
+  TestConnection& connection = start_request({"DELETE", "/bucket?cors="});
+  simulator_.run_for(1s);
+  ASSERT_EQ(get_outcome(make_cors_request()), "200");
+  connection.read_response();
+  EXPECT_KNOWN_BUG("L42", send_request({"GET", "/bucket?cors="}).status == 200);
 }
 
 TEST_F(AbandonmentTest, NoStageDurationLetsAWriteCommitAfterTheResponseToItsRetry) {

@@ -123,7 +123,7 @@ OperationTask create_bucket(OperationContext& context) {
 
 OperationTask delete_bucket(OperationContext& context) {
   // A stale map may have the id of an earlier bucket of this name, whose deletion would succeed.
-  DODECA_CO_RETURN_IF_ERROR(co_await context.backend.refresh_map());
+  DODECA_CO_RETURN_IF_ERROR(co_await context.wait_for_leader());
   const S3Result<BucketId> bucket = co_await find_bucket(context.backend, context.request.bucket);
   DODECA_CO_RETURN_IF_ERROR(bucket);
   context.bucket_id = *bucket;

@@ -5,6 +5,7 @@
 #include "object/multipart/multipart.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "simulation/cluster/harness/test_requester.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -359,6 +360,58 @@ TEST_F(DelayedWriteTest, ContendedKeyRefusesNoWriteWithoutAFault) {
   }
   ASSERT_TRUE(cluster_.wait_until([&] { return finished_count == kWriterCount; }, 60s));
   EXPECT_GT(max_duration, StallDetector::kMaxStepDuration);
+}
+
+TEST_F(DelayedWriteTest, CommitInTransitDoesNotUndoALaterConditionalWrite) {
+  receive_request();
+  // The check is the last step before the commit.
+  requester_.is_abandoned = [this] {
+    partition_ = cluster_.add_partition({{&gateway_}, cluster_.get_nodes()});
+    return false;
+  };
+  start_delayed_write(Kind::kPut);
+  cluster_.simulator.run_for(1s);
+  ASSERT_EQ(requester_.check_count, 1);
+  requester_.is_abandoned = nullptr;
+  ASSERT_TRUE(write_promptly(Kind::kConditionalPut, "later"));
+  ASSERT_EQ(read_label(), "later");
+  cluster_.remove_partition(partition_);
+  std::ignore = finish_delayed_write();
+  EXPECT_KNOWN_BUG("L39", read_label() == "later");
+}
+
+// `max_inversion` is the longest time by which a write has arrived before the one that it replaced.
+Task<> write_arrival_times(Machine& gateway, ObjectKey key, TimePoint end_time,
+                           Duration& max_inversion, int& finished_count) {
+  while (gateway.process->get_time() < end_time) {
+    TestRequester requester(gateway.process->get_time());
+    const Duration arrival_time = requester.arrival.max_time.time_since_epoch();
+    Duration base_arrival_time{};
+    const auto record_base = [&](const ObjectAttributes* base) {
+      const auto entry = base->metadata.find("arrival_time");
+      if (entry != base->metadata.end()) base_arrival_time = Duration(std::stoll(entry->second));
+      return true;
+    };
+    const auto writer = gateway.client->begin_write(key, record_base, &requester);
+    ObjectAttributes attributes;
+    attributes.metadata["arrival_time"] = std::to_string(arrival_time.count());
+    if (co_await writer->commit(std::move(attributes))) {
+      max_inversion = std::max(max_inversion, base_arrival_time - arrival_time);
+    }
+  }
+  ++finished_count;
+}
+
+TEST_F(DelayedWriteTest, ConditionalWriteOfAContendedKeyDoesNotUndoALaterWrite) {
+  constexpr int kWriterCount = 48;
+  Duration max_inversion{};
+  int finished_count = 0;
+  for (int index = 0; index < kWriterCount; ++index) {
+    gateway_.process->spawn(write_arrival_times(
+        gateway_, target_.key, gateway_.process->get_time() + 5s, max_inversion, finished_count));
+  }
+  ASSERT_TRUE(cluster_.wait_until([&] { return finished_count == kWriterCount; }, 60s));
+  EXPECT_KNOWN_BUG("L40", max_inversion <= kMaxPromptWriteAge);
 }
 
 TEST(AbandonedBucketDeletionTest, LeavesTheBucketWritable) {
