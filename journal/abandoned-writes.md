@@ -29,7 +29,7 @@ lets later writes overtake one that backs off. They are now judged only after a 
 
 The committed arrivals are in a direct-mapped array of 384 KiB per node, so a commit allocates nothing. The pending writes replace the proposal table.
 
-**What remains.** A commit that is in transit supersedes a later conditional write, whose tag directly follows the old version. If the key's highest tag is ahead of
+**What remains.** [L39](bug-L39-commit-in-transit.md), [L40](bug-L40-contended-write-follows-a-later-one.md) and [L43](bug-L43-long-self-copy-is-refused.md) are open. If the key's highest tag is ahead of
 both gateways' clocks, a write that stalled after its check and a later one take the same counter, and their clocks decide. A body that does not fit into the
 socket of a paused gateway arrives only afterwards, so it counts as held before the gateway.
 
@@ -41,6 +41,10 @@ gateway, 4 of 4 behind an HAProxy that redispatched, and 8 of 8 if the later wri
 
 So a closed upload now replaces a version only if that is dated before the signature, is 15 minutes old, or is itself a closed upload, which hidden metadata records.
 Where both readings are possible, the acknowledged write wins over the one that nobody waited for.
+
+A second model-run test signed the URL on a clock that was 30 s ahead, and the abandoned upload undid a PUT. A date that is ahead of its request is now ignored. Otherwise the version must also
+precede the earliest time at which the connection allows the request to have been sent. That includes its wait in the socket of a new connection, which is measured before the first read reopens the window.
+[L41](bug-L41-late-close-counts-as-acknowledged.md) describes when a close counts.
 
 The rule still discards a deliberately closed upload over a recent acknowledged write, if its URL is older or has version 2. Release 0.3.0 stores that for ffmpeg, so its `User-Agent`
 and `Icy-MetaData` stay in the client table. The recognition by the order of headers is gone: the uploads that needed it are now stored by this rule.

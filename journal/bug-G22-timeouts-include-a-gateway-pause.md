@@ -12,7 +12,7 @@ One of 30 s also failed read rounds.
 | Repeat a step that fails with a transient error after a pause | Chosen. `retry_while_fenced` already repeats every round, and the gateway's backend does it for listings and the monitors |
 
 `PauseDetector` has a timer of 250 ms, and takes a delay of 500 ms for a pause. More writes now commit after their clients have given up, which is
-safe only with the [order of arrival](abandoned-writes.md).
+safe only with the [order of arrival](abandoned-writes.md). A change of a bucket has none, so it [gets 503](bug-L42-bucket-command-in-transit.md).
 
 **Tests.** `GatewayPauseTest` and `InterruptedRevisionTest.SucceedsOnTenOwnersAfterALongPauseAtAnyStep` failed before. `test_requests_succeed_after_a_pause_that_exceeds_their_timeouts` has real processes.
 

@@ -193,14 +193,25 @@ def test_deletion_that_a_proxy_forwards_just_after_its_retry_does_not_undo_a_lat
     cluster = start_cluster("--gateways=2", "--no-gateway-cache", *flags)
     objects = cluster.create_objects()
     client, proxy = (HalfClosingClient(cluster.read_description(), index) for index in range(2))
+    target = f"/{objects.bucket}/key"
 
-    def send_deletion(sender: HalfClosingClient, number: int) -> int:
-        headers = {"amz-sdk-invocation-id": "id", "amz-sdk-request": f"attempt={number}"}
-        return sender.send_request("DELETE", f"/{objects.bucket}/key", headers=headers).status
+    def sign_attempt(sender: HalfClosingClient, number: int) -> dict[str, str]:
+        headers = {
+            "amz-sdk-invocation-id": "id",
+            "amz-sdk-request": f"attempt={number}",
+            "X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD",
+        }
+        return sender.sign_request("DELETE", target, headers)
 
-    assert send_deletion(client, 2) == 204
+    def send_deletion(sender: HalfClosingClient, signed_headers: dict[str, str]) -> int:
+        sender.connection.request("DELETE", target, headers=signed_headers)
+        return sender.connection.getresponse().status
+
+    # An attempt with a later date than its retry would belong to another process.
+    first_attempt = sign_attempt(proxy, 1)
+    assert send_deletion(client, sign_attempt(client, 2)) == 204
     objects.put_object("key", KIB)
-    status = send_deletion(proxy, 1)
+    status = send_deletion(proxy, first_attempt)
     objects.verify_objects()
     assert status == 503
 
@@ -425,4 +436,8 @@ def test_requests_succeed_after_a_pause_that_exceeds_their_timeouts(
     select.select(sockets, [], [], CLIENT_TIMEOUT_SECONDS)
     firewall.heal_partitions()
     statuses = [client.connection.getresponse().status for client in clients]
-    assert statuses == [200, 200, 200, 204, 200, 404]
+    # The creation of the bucket could undo a later deletion, so only its repetition succeeds.
+    assert statuses == [200, 200, 200, 204, 503, 404]
+    client = HttpClient(cluster.read_description(), 1)
+    assert client.send_request("HEAD", "/new-bucket").status == 404
+    assert client.send_request("PUT", "/new-bucket").status == 200

@@ -445,6 +445,16 @@ TEST_F(ClosedUploadTest, DoesNotUndoAWriteFromAfterItWasSentWhateverItsSignature
   EXPECT_EQ(get_content("a"), "newer");
 }
 
+// The limit in docs/guarantees.md: a signer with a correct clock and a prompt client send the same
+// bytes.
+TEST_F(ClosedUploadTest, ThatIsHeldBeyondTheSkewOfItsSignerCountsAsNew) {
+  const std::string header = presign_upload_with_skew(5s);
+  simulator_.run_for(2s);
+  put_object("a", "newer");
+  simulator_.run_for(10s);
+  EXPECT_EQ(upload_and_close(header, "older"), "older");
+}
+
 TEST_F(ClosedUploadTest, IsStoredThroughAReusedUrlIfItsCloseFollowsAfterADelay) {
   const std::string header = presign_upload();
   for (const Duration close_delay : {4ms, 0ms, 1ms, 2ms, 0ms, 30ms, 30ms, 200ms, 30ms}) {

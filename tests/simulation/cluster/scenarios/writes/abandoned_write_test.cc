@@ -414,6 +414,24 @@ TEST_F(DelayedWriteTest, ConditionalWriteOfAContendedKeyDoesNotUndoALaterWrite) 
   EXPECT_KNOWN_BUG("L40", max_inversion <= kMaxPromptWriteAge);
 }
 
+// A copy to the same key computes a new checksum between its read and its revision.
+TEST_F(DelayedWriteTest, LongSelfCopySucceedsDespiteAConcurrentTagChange) {
+  receive_request();
+  const WriteRecord base = run_task(operator_.client->get_record(target_.key)).value();
+  cluster_.simulator.run_for(500ms);
+  ASSERT_TRUE(write_promptly(Kind::kRevision, "later"));
+  cluster_.simulator.run_for(1s);
+  const auto add_checksum = [](ObjectAttributes& attributes) {
+    attributes.metadata["checksum"] = "1";
+    return true;
+  };
+  const Result<ObjectAttributes> result = cluster_.simulator.run_task(
+      *gateway_.process,
+      gateway_.client->revise_version(base, RevisionKind::kMetadata, add_checksum, &requester_));
+  EXPECT_EQ(read_label(), "later");
+  EXPECT_KNOWN_BUG("L43", !has_error_code(result, ErrorCode::kSuperseded));
+}
+
 TEST(AbandonedBucketDeletionTest, LeavesTheBucketWritable) {
   ScriptedCluster cluster({.group_count = 1});
   Machine& gateway = *cluster.get_gateways()[0];

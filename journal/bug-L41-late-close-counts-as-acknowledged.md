@@ -1,0 +1,25 @@
+# L41: an upload whose close comes late counts as acknowledged (open)
+
+**Found by** an independent model-run test of clients that close 0 to 4 ms after their last byte, read no response, and reuse their presigned URL.
+
+**Symptom.** One upload was stored, and the further ones were discarded for 15 minutes: in 9 of 12 sequences with a delay of 1 to 4 ms.
+
+**Cause.** A closed upload may replace a recent version only if [hidden metadata](abandoned-writes.md) marks that as unacknowledged. The mark was set before the stage, but the
+close was checked again after it. A close between the two left no mark, and cancelled the next upload.
+
+**What is fixed.** One observation decides both. A presigned upload on a new connection waits 10 ms for it. A later close cancels only if the key was
+written after the upload's arrival. Two runs of the same test on a busy machine then lost uploads in 0 and 2 of 16 sequences, both behind HAProxy.
+
+**What remains.** A client whose close is once later than the wait, and then earlier, still loses its further uploads.
+
+**Options that we rejected by reasoning.**
+
+| Option | Why not |
+|---|---|
+| Let an upload replace any earlier one of its URL | An abandoned upload undid 8 of 8 acknowledged ones that way |
+| Add the mark after the commit, as a revision | A revision counts as having replaced the tags, so it would discard a concurrent PutObjectTagging |
+| Set the mark at the last check before the commit | It extends the wait only by the duration of the stage |
+
+No option covers a close that follows the response: a proxy hides whether the client has read it.
+
+**Tests.** `ClosedUploadTest.IsStoredThroughAReusedUrlIfItsCloseFollowsAfterADelay` checks the fix. `ClosedUploadTest.WithAPromptCloseReplacesOneWithALateClose` is the expected failure.
