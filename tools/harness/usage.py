@@ -1,5 +1,6 @@
 """The resources that a cluster consumes."""
 
+import contextlib
 import os
 from collections import Counter
 from pathlib import Path
@@ -23,6 +24,15 @@ def read_cpu_microseconds(pid: int) -> int:
     return (int(fields[11]) + int(fields[12])) * 10**6 // os.sysconf("SC_CLK_TCK")
 
 
+def count_context_switches(pid: int) -> int:
+    """Returns how often the present threads of the process have been given a CPU."""
+    count = 0
+    for path in Path(f"/proc/{pid}/task").glob("*/schedstat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            count += int(path.read_text().split()[2])
+    return count
+
+
 def read_disk_counters(directory: Path) -> dict[str, int]:
     """Returns the DISK_COUNTERS of the block device of `directory`, if it is on one."""
     device = directory.stat().st_dev
@@ -34,7 +44,7 @@ def read_disk_counters(directory: Path) -> dict[str, int]:
 
 
 def measure_usage(cluster: LocalCluster) -> "Counter[str]":
-    """Returns cumulative counters: CPU microseconds by role, DISK_COUNTERS and loopback traffic.
+    """Returns cumulative counters: CPU us and switches by role, DISK_COUNTERS and loopback traffic.
 
     The disk and network counters include the other users of the machine. The disk counters are 0 if
     the cluster's file system is not on one block device.
@@ -43,9 +53,10 @@ def measure_usage(cluster: LocalCluster) -> "Counter[str]":
     for process in cluster.read_description()["processes"]:
         if Path(f"/proc/{process['pid']}").exists():
             usage[process["role"]] += read_cpu_microseconds(process["pid"])
+            usage[f"{process['role']}_switches"] += count_context_switches(process["pid"])
     usage.update(read_disk_counters(cluster.directory))
-    for name in ("bytes", "packets"):
-        usage[f"network_{name}"] = int(Path(f"/sys/class/net/lo/statistics/tx_{name}").read_text())
+    loopback_fields = Path("/proc/net/dev").read_text().partition("lo:")[2].split()
+    usage["network_bytes"], usage["network_packets"] = map(int, loopback_fields[:2])
     return usage
 
 
