@@ -220,6 +220,7 @@ struct Bucket {
   std::vector<CorsRule> cors_rules;  // Empty from kFeatureVersion4. See bucket/cors_section.h.
   // The epoch of the last change of its BucketConfiguration, or 0 if that is empty.
   Epoch configuration_revision = 0;
+  std::string owner;  // The user whose usage includes it. May be empty.
 
   bool operator==(const Bucket&) const = default;
 };
@@ -242,8 +243,24 @@ struct AccessKey {
   std::string description;
   WallTime creation_time;
   KeyScope scope;
+  // The rest is set only from kFeatureVersion4.
+  std::string user;  // Empty for a key of the account.
+  std::optional<WallTime> expiry_time;
+  std::string session_secret;  // Of a user's key: signs its temporary credentials. Never shown.
 
   bool operator==(const AccessKey&) const = default;
+};
+
+// A user or a role. Only gateways interpret the policies, which are JSON texts.
+struct Identity {
+  std::uint64_t id = 0;  // Random, so that it differs from an earlier identity of the same name.
+  WallTime creation_time;
+  Epoch revision = 0;                           // Of the last change.
+  std::map<std::string, std::string> policies;  // By name.
+  std::string trust_policy;                     // Of a role.
+  std::map<std::string, std::uint64_t> limits;  // By name.
+
+  bool operator==(const Identity&) const = default;
 };
 
 // One committed version of the cluster map.
@@ -257,6 +274,7 @@ struct ClusterMap {
   std::map<std::string, AccessKey> access_keys;  // By access key id.
   // The latest deleted buckets, with the epochs that deleted them. Nodes drop their records.
   std::map<BucketId, Epoch> deleted_buckets;
+  std::map<std::string, Identity> identities;  // By "user/NAME" or "role/NAME".
 
   // Requires: `id` exists in this map.
   const NodeInfo& get_node(NodeId id) const { return nodes.at(to_integer(id)); }

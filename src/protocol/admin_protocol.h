@@ -569,6 +569,9 @@ struct CreateKeyRequest {
   std::string description;
   KeyScope scope;
   ChangeOrigin origin;
+  // From kFeatureVersion4. An older leader would ignore them.
+  std::string user;
+  std::optional<WallTime> expiry_time;
 };
 
 // Returns kAlreadyExists if the id belongs to a key with another secret or scope.
@@ -581,6 +584,9 @@ struct ImportKeyRequest {
   std::string description;
   KeyScope scope;
   ChangeOrigin origin;
+  // As in CreateKeyRequest.
+  std::string user;
+  std::optional<WallTime> expiry_time;
 };
 
 struct KeyStatus {
@@ -588,6 +594,8 @@ struct KeyStatus {
   std::string description;
   WallTime creation_time;
   KeyScope scope;
+  std::string user;
+  std::optional<WallTime> expiry_time;
 };
 
 struct ListKeysRequest {

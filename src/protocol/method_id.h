@@ -96,6 +96,11 @@ enum class MethodId : std::uint16_t {
 
   // Reachability of the nodes, from kFeatureVersion4.
   kReportReachability = 210,
+
+  // Users and usage, from kFeatureVersion4.
+  kChangeIdentity = 240,
+  kCountBucketUsage = 241,
+  kGetBucketUsage = 242,
 };
 
 // Lets fmt print the number.

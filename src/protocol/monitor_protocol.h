@@ -250,6 +250,7 @@ struct CreateBucketRequest {
   std::string name;
   std::uint64_t request_id = 0;  // Random. It becomes the bucket id.
   ChangeOrigin origin;
+  std::string owner;  // From kFeatureVersion4.
 };
 
 enum class BucketDeletionStep : std::uint8_t {
