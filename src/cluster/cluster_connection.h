@@ -64,6 +64,7 @@ class ClusterConnection {
   // of all gateways that the key of `announcement` is being written.
   Task<Status> probe_majority(TimePoint deadline, std::optional<KeyHash> announcement = {});
   // See MajorityProbe.
+  std::vector<FeedCursor> list_feed_cursors() const { return majority_probe_.list_feed_cursors(); }
   void submit_attempt_query(AttemptQuery& query) { majority_probe_.submit_query(query); }
   Task<Status> wait_for_attempt_query(const AttemptQuery& query, TimePoint deadline) {
     return majority_probe_.wait_for_quorum(query.sequence_number, deadline);

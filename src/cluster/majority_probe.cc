@@ -157,6 +157,7 @@ void MajorityProbe::handle_reply(MonitorId id, std::uint64_t sequence_number, Ti
   voter.answered_sequence_number = std::max(voter.answered_sequence_number, sequence_number);
   if (sequence_number > confirmed_sequence_number_) voter.quorum_sequence_number = sequence_number;
   voter.is_recovered = reply->is_recovered;
+  voter.feed_end = reply->feed_end;
   highest_epoch_ = std::max(highest_epoch_, reply->epoch);
   for (const auto& [other_id, other] : voters_) {
     const std::uint64_t candidate = other.answered_sequence_number;
@@ -164,6 +165,15 @@ void MajorityProbe::handle_reply(MonitorId id, std::uint64_t sequence_number, Ti
     confirmed_sequence_number_ = candidate;
     confirmed_.notify_all();
   }
+}
+
+std::vector<FeedCursor> MajorityProbe::list_feed_cursors() const {
+  std::vector<FeedCursor> cursors;
+  cursors.reserve(voters_.size());
+  for (const auto& [id, voter] : voters_) {
+    if (voter.feed_end.process_id != 0) cursors.push_back(voter.feed_end);
+  }
+  return cursors;
 }
 
 bool MajorityProbe::has_quorum(std::uint64_t sequence_number) {

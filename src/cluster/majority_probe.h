@@ -27,6 +27,8 @@ class MajorityProbe {
   Task<Status> wait_for_quorum(std::uint64_t sequence_number, TimePoint deadline);
   // Returns the latest time after which a quorum is known to have answered.
   std::optional<TimePoint> get_confirmed_time() const { return confirmed_time_; }
+  // Returns the feed_end of the latest reply of each voter that has sent one.
+  std::vector<FeedCursor> list_feed_cursors() const;
   Epoch get_highest_epoch() const { return highest_epoch_; }  // Of all replies.
   void clear_highest_epoch() { highest_epoch_ = 0; }
 
@@ -36,6 +38,7 @@ class MajorityProbe {
     std::uint64_t answered_sequence_number = 0;
     std::uint64_t quorum_sequence_number = 0;  // The last one that it answered before a quorum had.
     bool is_recovered = false;
+    FeedCursor feed_end;
     int pending_count = 0;
     Timer retry_timer;
   };

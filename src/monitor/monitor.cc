@@ -214,7 +214,8 @@ class MonitorServer {
         .history_conflict = history_status ? "" : history_status.error().message,
         .is_history_accepted = context_.is_history_accepted,
         .later_attempts = std::move(later_attempts),
-        .uptime = context_.get_time() - monotonic_start_time_};
+        .uptime = context_.get_time() - monotonic_start_time_,
+        .feed_end = witness_service_.get_feed_end()};
   }
 
   const MonitorOptions& options_;

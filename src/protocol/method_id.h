@@ -88,6 +88,10 @@ enum class MethodId : std::uint16_t {
   kPollFeed = 190,
   kCheckSeal = 191,
 
+  // Read copies, from kFeatureVersion4.
+  kGetCopy = 192,
+  kPutCopy = 193,
+
   // Lost groups.
   kAcceptLoss = 200,
 

@@ -34,6 +34,12 @@ struct GetMapRequest {
   Duration max_wait{};
 };
 
+// A position in the sequence of the announcements that one monitor process has received.
+struct FeedCursor {
+  std::uint64_t process_id = 0;  // Random, and never 0 for a process.
+  std::uint64_t position = 0;
+};
+
 struct ProbeResponse {
   MonitorId monitor{};
   bool is_recovered = false;
@@ -49,6 +55,7 @@ struct ProbeResponse {
   // The recorded retries that follow one of ProbeRequest::attempts.
   std::vector<RequestAttempt> later_attempts;
   std::optional<Duration> uptime;  // By the monotonic clock.
+  FeedCursor feed_end;             // After the announcements of the request.
 };
 
 // Served by every monitor from memory: the majority probe, and the discovery of the leader.

@@ -67,6 +67,8 @@ struct PutWriteResponse {
   // The merged proposals of the other writes of the key that are not committed yet, and that did
   // not arrive later.
   std::optional<TagProposal> concurrent_proposal;
+  // GetTagResponse::has_staged_writes was false at the time of `highest_tag`.
+  bool is_free_of_stages = false;
 };
 
 // Merges `record` into the owner's durable state. By the state of the record this is a stage, a

@@ -8,12 +8,6 @@
 
 namespace dodeca {
 
-// A position in the sequence of the announcements that one monitor process has received.
-struct FeedCursor {
-  std::uint64_t process_id = 0;  // Random, and never 0 for a process.
-  std::uint64_t position = 0;
-};
-
 struct PollFeedResponse {
   MonitorId monitor{};
   bool is_recovered = false;
@@ -35,6 +29,8 @@ struct PollFeedRequest {
   Epoch witness_epoch = 0;
   GroupId group{};            // Of the seal check.
   Epoch ownership_epoch = 0;  // The highest one in `group`.
+  // If `cursor` is of another process, the response starts up to this far before the end.
+  std::uint32_t initial_backlog_count = 0;
 };
 
 struct CheckSealResponse {

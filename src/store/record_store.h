@@ -107,6 +107,7 @@ struct PutWriteResult {
   bool is_superseded = false;  // A saved higher version exists, so the write is not kept.
   std::optional<Tag> highest_tag;
   bool has_other_versions = false;
+  bool has_staged_writes = true;  // See KeyState.
 };
 
 class RecordStore {

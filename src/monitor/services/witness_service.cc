@@ -27,9 +27,12 @@ Task<Result<PollFeedResponse>> WitnessService::handle_request(PollFeedRequest re
                             .is_recovered = context_.raft.get_status().is_recovered,
                             .confirms_map = confirm_map(request),
                             .cursor = end_};
-  const std::uint64_t backlog_count = end_.position - request.cursor.position;
-  if (request.cursor.process_id == end_.process_id && backlog_count <= key_hashes_.size()) {
-    response.cursor = request.cursor;
+  const std::uint64_t backlog_count =
+      request.cursor.process_id == end_.process_id
+          ? end_.position - request.cursor.position
+          : std::min<std::uint64_t>(request.initial_backlog_count, key_hashes_.size());
+  if (backlog_count <= key_hashes_.size()) {
+    response.cursor.position -= backlog_count;
     response.key_hashes.assign(key_hashes_.end() - backlog_count, key_hashes_.end());
   }
   co_return response;

@@ -14,6 +14,7 @@ class WitnessService {
   WitnessService(const LeaderContext& context, MonitorId id, std::size_t announcement_capacity);
 
   void record_announcements(std::span<const KeyHash> key_hashes);
+  FeedCursor get_feed_end() const { return end_; }
   Task<Result<PollFeedResponse>> handle_request(PollFeedRequest request);
 
  private:

@@ -68,11 +68,13 @@ Task<Result<PutWriteResponse>> WriteService::handle_request(PutWriteRequest&& re
     DODECA_CO_RETURN_IF_ERROR(co_await node_.table.prepare_write(request.header, request.record));
   const ShardId id = request.header.shard;
   std::optional<KeyState> confirmed_state;
+  bool may_lack_stages = true;
   // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
   const Result<bool> is_synced =
       co_await node_.run_fenced_lookup(request.header, [&](ShardState& shard) -> Result<bool> {
         node_.store.look_up_write_effects(id, request.record);
         if (request.is_repeated) confirmed_state = confirm_write(node_.store, id, request.record);
+        may_lack_stages = node_.table.may_lack_stages(shard);
         return shard.is_synced();
       });
   DODECA_CO_RETURN_IF_ERROR(is_synced);
@@ -110,6 +112,7 @@ Task<Result<PutWriteResponse>> WriteService::handle_request(PutWriteRequest&& re
   PutWriteResponse response{*is_synced, result->has_pieces || result->is_superseded,
                             std::move(result->highest_tag), result->has_other_versions};
   response.concurrent_proposal = concurrent_proposal;
+  response.is_free_of_stages = !may_lack_stages && !result->has_staged_writes;
   if (commit) node_.key_histories.add_commit(*commit, response.highest_tag);
   if (!response.has_pieces && request.should_repair) {
     co_await repair_for_writer(id, std::move(request.record), response);

@@ -190,6 +190,7 @@ Result<PutWriteResult> LogApplier::apply_write(ShardStatus& shard, const WriteRe
   if (!key.versions.empty()) result.highest_tag = key.versions.back().tag;
   result.has_other_versions =
       key.versions.size() > 1 || (!key.versions.empty() && key.versions[0].id != id);
+  result.has_staged_writes = key.staged_write_count > 0;
   return result;
 }
 
