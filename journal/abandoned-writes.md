@@ -29,7 +29,7 @@ lets later writes overtake one that backs off. They are now judged only after a 
 
 The committed arrivals are in a direct-mapped array of 384 KiB per node, so a commit allocates nothing. The pending writes replace the proposal table.
 
-**What remains.** [L39](bug-L39-commit-in-transit.md), [L40](bug-L40-contended-write-follows-a-later-one.md) and [L43](bug-L43-long-self-copy-is-refused.md) are open. If the key's highest tag is ahead of
+**What remains.** [L39](bug-L39-commit-in-transit.md), [L40](bug-L40-contended-write-follows-a-later-one.md) and [L43](bug-L43-long-self-copy-is-refused.md) were open, and led to [the queue of a key](queue-of-a-key.md). If the key's highest tag is ahead of
 both gateways' clocks, a write that stalled after its check and a later one take the same counter, and their clocks decide. A body that does not fit into the
 socket of a paused gateway arrives only afterwards, so it counts as held before the gateway.
 

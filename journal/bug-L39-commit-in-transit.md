@@ -1,4 +1,4 @@
-# L39: a commit in transit replaces a later conditional write (open)
+# L39: a commit in transit replaces a later conditional write
 
 **Found by** reasoning about [the order of arrival](abandoned-writes.md), and reproduced in the simulator.
 
@@ -8,6 +8,6 @@
 **Cause.** The check runs at the gateway, and the owners accept a commit of any age. The tag of a conditional write directly follows its base, so it is below the
 tag that the delayed write has already taken. A later unconditional write takes a higher tag, and is safe.
 
-**Not tried.** The conditional write could first finish or cancel the staged writes of its key. The owners cannot simply refuse an old commit: others may have accepted it, and a reader may have seen it.
+**Fix.** The later write waits for the staged one, and the owners refuse a commit that it has overtaken. [The queue of a key](queue-of-a-key.md) has the options, and the case that remains as a limit.
 
-**Test.** `DelayedWriteTest.CommitInTransitDoesNotUndoALaterConditionalWrite` is the expected failure.
+**Test.** `DelayedWriteTest.CommitInTransitDoesNotUndoALaterConditionalWrite`.

@@ -1,4 +1,4 @@
-# L40: a write that waits on a contended key can follow a later one (open)
+# L40: a write that waits on a contended key can follow a later one
 
 **Found by** reasoning about [the order of arrival](abandoned-writes.md), and reproduced in the simulator.
 
@@ -9,6 +9,6 @@ client has given up without a visible close or a numbered retry, and its conditi
 
 **A fix that we undid.** Comparing every such write after 250 ms gave 503 to 73 of 7,316 requests on three contended keys, against 0 of 6,793 without it.
 
-**Not tried.** A queue of the key's proposers by arrival, so that none is overtaken.
+**Fix.** [A queue of the key's writes](queue-of-a-key.md) by arrival, so that none is overtaken while it runs. Every write is then compared after 250 ms.
 
-**Test.** `DelayedWriteTest.ConditionalWriteOfAContendedKeyDoesNotUndoALaterWrite` is the expected failure.
+**Test.** `DelayedWriteTest.ConditionalWriteOfAContendedKeyDoesNotUndoALaterWrite`.

@@ -1,4 +1,4 @@
-# L41: an upload whose close comes late counts as acknowledged (open)
+# L41: an upload whose close comes late counts as acknowledged
 
 **Found by** an independent model-run test of clients that close 0 to 4 ms after their last byte, read no response, and reuse their presigned URL.
 
@@ -10,16 +10,14 @@ close was checked again after it. A close between the two left no mark, and canc
 **What is fixed.** One observation decides both. A presigned upload on a new connection waits 10 ms for it. A later close cancels only if the key was
 written after the upload's arrival. Two runs of the same test on a busy machine then lost uploads in 0 and 2 of 16 sequences, both behind HAProxy.
 
-**What remains.** A client whose close is once later than the wait, and then earlier, still loses its further uploads.
+A client whose close was once later than the wait, and then earlier, still lost its further uploads. So the mark is now set after the stage, from the last observation before the commit.
 
-**Options that we rejected by reasoning.**
+**What remains, as a limit.** A close after that looks like the close of a client that has read its response: a proxy hides the difference. The gateway must then either discard the next closed upload or let an abandoned one undo an acknowledged write.
 
 | Option | Why not |
 |---|---|
 | Let an upload replace any earlier one of its URL | An abandoned upload undid 8 of 8 acknowledged ones that way |
-| Add the mark after the commit, as a revision | A revision counts as having replaced the tags, so it would discard a concurrent PutObjectTagging |
-| Set the mark at the last check before the commit | It extends the wait only by the duration of the stage |
+| Add the mark after the commit, as a revision | A tag revision would discard a concurrent PutObjectTagging, and a metadata revision changes the date |
+| Record a close during the commit at the monitors | A second mechanism, which gains only the duration of the commit |
 
-No option covers a close that follows the response: a proxy hides whether the client has read it.
-
-**Tests.** `ClosedUploadTest.IsStoredThroughAReusedUrlIfItsCloseFollowsAfterADelay` checks the fix. `ClosedUploadTest.WithAPromptCloseReplacesOneWithALateClose` is the expected failure.
+**Tests.** `ClosedUploadTest.IsStoredThroughAReusedUrlIfItsCloseFollowsAfterADelay` and `WithAPromptCloseReplacesOneWithALateClose`. `ThatClosesAfterItsResponseCountsAsAcknowledged` has the limit.

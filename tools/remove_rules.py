@@ -33,6 +33,7 @@ WRITE = "src/object/write/staged_write.cc"
 ARRIVAL = "src/object/write/arrival_order.cc"
 TWO_ROUND = "src/object/write/two_round_write.cc"
 KEY_HISTORY = "src/node/services/key_history_table.cc"
+BUCKET_ARRIVALS = "src/monitor/services/bucket_arrival_table.cc"
 PAXOS_DRIVER = "src/object/consensus/paxos_driver.cc"
 OWNER_DATES = "src/store/index/log_applier_dates.cc"
 DATES = "src/record/version_date.cc"
@@ -111,17 +112,20 @@ REMOVALS = {
         ARRIVAL, "summary->pending_count >= kSuspicionOwnerCount", "false", "*IsOnlyStaged"
     ),
     "arrival-dates": Removal(
-        ARRIVAL, "summary->informed_count < kProofOwnerCount", "false", "*IsJudgedByDates*"
+        ARRIVAL, "summary.informed_count < kProofOwnerCount", "false", "*IsJudgedByDates*"
     ),
     "arrival-horizon": Removal(ARRIVAL, "return age >", "return false && age >", "*AndForgotten"),
-    "arrival-contention": Removal(
-        "src/object/write/ordered_write.cc", "!arbiter_.detect_stall() ||", "", "*ContendedKeyRef*"
-    ),
+    "arrival-queue": Removal(ARRIVAL, "preceded_count <", "{} 100 +", "*ContendedKey*"),
+    "arrival-overtaking": Removal(KEY_HISTORY, "|= !is_running", "= false", "*CommitInTransit*"),
+    "arrival-failure": Removal(KEY_HISTORY, "(query.has_failed)", "(false)", "*ThatHasFailed"),
+    "arrival-tag-revision": Removal(ARRIVAL, "= effect.keeps_tags", "= false", "*LongSelfCopy*"),
+    "arrival-bucket": Removal(BUCKET_ARRIVALS, "< latest.min_time", "< -1h", "*BucketChange*"),
+    "arrival-election": Removal(BUCKET_ARRIVALS, "Election = 2s", "Election = 1h", "*ItsElection"),
     "arrival-repeated-query": Removal(ARRIVAL, "(is_first_query &&", "{} false &&", "*HasHeld"),
     "request-age": Removal(
         KEY_HISTORY, "request_age.value_or(0s)", "{} * 0", "*DelayedWriteTest*"
     ),
-    "tag-proposal": Removal(KEY_HISTORY, "!write.proposal ||", "true ||", "*Abandoned*"),
+    "tag-proposal": Removal(KEY_HISTORY, "(!write.proposal)", "(true)", "*Abandoned*"),
     "overwritten-write-back": Removal(
         TWO_ROUND, "!(*latest)->is_saved", "false", "*SavesTheLaterVersion*"
     ),

@@ -29,7 +29,7 @@ enum class ErrorCode : std::uint8_t {
   kInvalidRange,
   kConnectionLost,   // Never sent. See RpcClient::PreparedCall::reports_connection_loss.
   kConditionFailed,  // Never sent. See WriteCondition.
-  kSuperseded,  // Never sent. A delayed write has no effect, because it would undo a later one.
+  kSuperseded,       // A delayed write has no effect, because it would undo a later one.
 };
 
 struct Error {

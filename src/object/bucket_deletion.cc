@@ -1,5 +1,6 @@
 #include "object/bucket_deletion.h"
 
+#include "object/bucket_change.h"
 #include "object/list/listing.h"
 
 namespace dodeca {
@@ -55,14 +56,20 @@ Task<Status> delete_bucket(ClusterConnection& connection, BucketId bucket, Chang
   if (*mark_epoch == 0) co_return Status{};
   Status status = co_await check_empty(connection, bucket);
   if (status) status = co_await check_cancellation(requester);
-  if (!status) {
-    // If this fails, the leader removes the mark after a timeout.
-    std::ignore = co_await run_step(connection, {bucket, BucketDeletionStep::kUnmark, *mark_epoch});
-    co_return status;
+  if (status) {
+    const DeleteBucketRequest request{bucket, BucketDeletionStep::kDelete, *mark_epoch,
+                                      std::move(origin)};
+    const Result<Epoch> epoch = co_await change_bucket(connection, request, requester);
+    if (epoch) {
+      co_return co_await connection.fetch_epoch(*epoch,
+                                                connection.get_runtime().get_time() + kStepTimeout);
+    }
+    status = Failure(epoch.error());
+    if (status.error().code != ErrorCode::kSuperseded) co_return status;
   }
-  DODECA_CO_RETURN_IF_ERROR(co_await run_step(
-      connection, {bucket, BucketDeletionStep::kDelete, *mark_epoch, std::move(origin)}));
-  co_return Status{};
+  // If this fails, the leader removes the mark after a timeout.
+  std::ignore = co_await run_step(connection, {bucket, BucketDeletionStep::kUnmark, *mark_epoch});
+  co_return status;
 }
 
 }  // namespace dodeca

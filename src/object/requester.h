@@ -2,6 +2,7 @@
 
 #include "common/result.h"
 #include "common/time.h"
+#include "record/version.h"
 #include "runtime/task.h"
 
 namespace dodeca {
@@ -25,6 +26,8 @@ class Requester {
   // Fails if the client has abandoned the write. It is called after the reads that determine the
   // write's tag, and before anything can make the write visible. Calls may overlap.
   virtual Task<Status> check_cancellation() = 0;
+  // Adds what is known of the client only after the stage.
+  virtual void amend_attributes(ObjectAttributes& /*attributes*/) const {}
 
  protected:
   ~Requester() = default;

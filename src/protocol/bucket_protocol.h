@@ -1,16 +1,46 @@
 #pragma once
 
+// The leader's requests about buckets, from kFeatureVersion4.
+
 #include "protocol/monitor_protocol.h"
 
 namespace dodeca {
 
-// For the leader, from kFeatureVersion4. Returns the errors of apply_section_change.
-struct SetBucketConfigurationRequest {
-  static constexpr MethodId kMethod = MethodId::kSetBucketConfiguration;
-  using Response = EpochResponse;
+// A reading of one leader's monotonic clock.
+struct LeaderTime {
+  std::uint64_t leadership_id = 0;
+  Duration since_election{};
+};
 
+struct GetLeaderTimeRequest {
+  static constexpr MethodId kMethod = MethodId::kGetLeaderTime;
+  using Response = LeaderTime;
+};
+
+// When a client's request arrived at its gateway, as durations since the election of one leader. A
+// request counts as later than another if its min_time exceeds the other's max_time, which includes
+// the time within which requests count as concurrent.
+struct LeaderArrival {
+  std::uint64_t leadership_id = 0;
+  Duration min_time{};
+  Duration max_time{};
+};
+
+struct SetBucketConfiguration {
   SectionChange change;
   ChangeOrigin origin;
+};
+
+// Returns kStaleEpoch if `arrival` is by the clock of another leader, kSuperseded if the change
+// could undo a later one of its bucket, and otherwise the errors of the change. Those of
+// SetBucketConfiguration are the errors of apply_section_change.
+struct ChangeBucketRequest {
+  static constexpr MethodId kMethod = MethodId::kChangeBucket;
+  using Response = EpochResponse;
+  using Change = std::variant<CreateBucketRequest, DeleteBucketRequest, SetBucketConfiguration>;
+
+  Change change;
+  std::optional<LeaderArrival> arrival;  // Without it, the change follows all others.
 };
 
 }  // namespace dodeca

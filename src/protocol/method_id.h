@@ -96,7 +96,8 @@ enum class MethodId : std::uint16_t {
   kAcceptLoss = 200,
 
   // Bucket settings, from kFeatureVersion4.
-  kSetBucketConfiguration = 205,
+  kChangeBucket = 205,
+  kGetLeaderTime = 206,
 
   // Reachability of the nodes, from kFeatureVersion4.
   kReportReachability = 210,

@@ -238,7 +238,7 @@ struct HeartbeatRequest {
   std::set<GroupId> groups_with_void_proofs;
 };
 
-// The SetBucketConfigurationRequest of kFeatureVersion3.
+// The SetBucketConfiguration of kFeatureVersion3.
 struct SetBucketCorsRequest {
   static constexpr MethodId kMethod = MethodId::kSetBucketCors;
   using Response = EpochResponse;

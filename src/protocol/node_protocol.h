@@ -69,6 +69,7 @@ struct PutWriteResponse {
   std::optional<TagProposal> concurrent_proposal;
   // GetTagResponse::has_staged_writes was false at the time of `highest_tag`.
   bool is_free_of_stages = false;
+  bool has_earlier_write = false;  // A staged write could be a predecessor; see KeyHistory.
 };
 
 // Merges `record` into the owner's durable state. By the state of the record this is a stage, a
@@ -96,10 +97,18 @@ struct PutWriteRequest {
   std::optional<Duration> request_age;
 };
 
-// Asks for the writes of a key that arrived after the request of the staged write `write_id`.
+// For how long after its stage or its last HistoryQuery an owner counts a write as running.
+inline constexpr Duration kRunningWriteTimeout = 1s;
+
+// Asks for the writes of a key that arrived before or after the request of the staged write
+// `write_id`.
 struct HistoryQuery {
   WriteId write_id;
   Duration request_age{};
+  // The write waits for its predecessors, and overtakes the earlier writes that no longer run.
+  bool is_ordered = false;
+  bool ignores_tag_revisions = false;  // For KeyHistory::version_delay.
+  bool has_failed = false;             // The write no longer runs, and needs no answer.
 };
 
 // By how much the latest other write of each kind arrived later. Negative if it arrived earlier,
@@ -107,7 +116,8 @@ struct HistoryQuery {
 struct KeyHistory {
   std::optional<Duration> version_delay;  // Of those that became the highest version.
   std::optional<Duration> unconditional_version_delay;
-  std::optional<Duration> pending_write_delay;  // Of the staged, unconditional ones.
+  std::optional<Duration> pending_write_delay;  // Of the staged ones that wait for no predecessor.
+  std::uint32_t predecessor_count = 0;          // The running writes that arrived well before it.
 };
 
 struct GetTagResponse {

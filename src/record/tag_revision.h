@@ -4,6 +4,9 @@
 
 namespace dodeca {
 
+// The entry of the metadata that a tag revision replaces.
+inline constexpr const char* kTagSetField = "x-amz-tagging";
+
 // No write has this id, so the tags that contain it directly follow those that contain `id`.
 inline WriteId increment_id(WriteId id) {
   if (++id.random == 0) ++id.timestamp_us;

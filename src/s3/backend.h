@@ -19,7 +19,8 @@ class Backend {
   virtual bool is_map_confirmed() const { return true; }
   virtual Task<Status> wait_for_confirmed_map() { return refresh_map(); }
   // Returns kAlreadyExists if the name is in use.
-  virtual Task<Status> create_bucket(std::string name, ChangeOrigin origin) = 0;
+  virtual Task<Status> create_bucket(std::string name, ChangeOrigin origin,
+                                     const Requester* requester) = 0;
   // Returns kFailedPrecondition if the bucket has an object. Updates the local map.
   virtual Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin,
                                      Requester* requester) = 0;
@@ -28,7 +29,8 @@ class Backend {
   virtual const BucketConfigurations& get_bucket_configurations() = 0;
   // Returns the errors of apply_section_change, and kFailedPrecondition if the feature version
   // lacks the section.
-  virtual Task<Status> set_bucket_configuration(SectionChange change, ChangeOrigin origin) = 0;
+  virtual Task<Status> set_bucket_configuration(SectionChange change, ChangeOrigin origin,
+                                                const Requester* requester) = 0;
   // See MajorityProbe::submit_query.
   virtual void submit_attempt_query(AttemptQuery& query) = 0;
   virtual Task<Status> wait_for_attempt_query(const AttemptQuery& query) = 0;

@@ -2,9 +2,9 @@
 
 #include "cluster/map_confirmation.h"
 #include "http/http_server.h"
+#include "object/bucket_change.h"
 #include "object/bucket_deletion.h"
 #include "object/multipart/upload_expiry.h"
-#include "protocol/bucket_protocol.h"
 #include "s3/s3_service.h"
 
 namespace dodeca {
@@ -52,10 +52,11 @@ class ClusterBackend final : public s3::Backend {
   ObjectClient& get_object_client() override { return *client_; }
 
   // Neither this nor a change of a setting is repeated after a pause: it might undo a later write.
-  Task<Status> create_bucket(std::string name, ChangeOrigin origin) override {
+  Task<Status> create_bucket(std::string name, ChangeOrigin origin,
+                             const Requester* requester) override {
     CreateBucketRequest request{std::move(name), connection_.get_runtime().generate_random(),
                                 std::move(origin)};
-    DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(request, get_deadline()));
+    DODECA_CO_RETURN_IF_ERROR(co_await change_bucket(connection_, std::move(request), requester));
     co_return {};
   }
 
@@ -79,17 +80,10 @@ class ClusterBackend final : public s3::Backend {
     return connection_.get_map_history().get_configurations();
   }
 
-  Task<Status> set_bucket_configuration(SectionChange change, ChangeOrigin origin) override {
-    if (get_map()->header.feature_version >= kFeatureVersion4) {
-      SetBucketConfigurationRequest request{std::move(change), std::move(origin)};
-      DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(request, get_deadline()));
-      co_return {};
-    }
-    Result<std::vector<CorsRule>> rules = convert_to_version3_rules(change);
-    DODECA_CO_RETURN_IF_ERROR(rules);
-    SetBucketCorsRequest request{change.bucket_name, change.bucket_id, std::move(*rules),
-                                 std::move(origin)};
-    DODECA_CO_RETURN_IF_ERROR(co_await connection_.call_leader(request, get_deadline()));
+  Task<Status> set_bucket_configuration(SectionChange change, ChangeOrigin origin,
+                                        const Requester* requester) override {
+    SetBucketConfiguration setting{std::move(change), std::move(origin)};
+    DODECA_CO_RETURN_IF_ERROR(co_await change_bucket(connection_, std::move(setting), requester));
     co_return {};
   }
 

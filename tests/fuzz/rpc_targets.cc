@@ -274,7 +274,10 @@ Inputs make_monitor_seeds() {
                        .copied_shards = {{}},
                        .verified_shards = {{}}},
       CreateBucketRequest{"name", 5}, DeleteBucketRequest{BucketId{1}}, SetBucketCorsRequest{},
-      SetBucketConfigurationRequest{{"name", BucketId{5}, "section", Buffer("document")}},
+      GetLeaderTimeRequest{},
+      ChangeBucketRequest{
+          SetBucketConfiguration{{"name", BucketId{5}, "section", Buffer("document")}},
+          LeaderArrival{}},
       GetStatusRequest{}, InitializePlacementRequest{1}, CheckMaintenanceRequest{selector, 1h},
       RequestMaintenanceRequest{selector, 1h, "reason"}, ExtendMaintenanceRequest{selector, 2h},
       ListMaintenanceRequest{}, GetNodeProgressRequest{{NodeId{}}},

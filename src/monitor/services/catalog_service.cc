@@ -80,15 +80,42 @@ Task<Result<EpochResponse>> CatalogService::handle_request(SetBucketCorsRequest 
   co_return epoch.map([](Epoch value) { return EpochResponse{value}; });
 }
 
-Task<Result<EpochResponse>> CatalogService::handle_request(SetBucketConfigurationRequest request) {
+Task<Result<LeaderTime>> CatalogService::handle_request(GetLeaderTimeRequest /*request*/) {
+  co_return LeaderTime{context_.segment_id, context_.get_time() - context_.election_time};
+}
+
+Status CatalogService::admit_change(const ChangeBucketRequest::Change& change,
+                                    const LeaderArrival& arrival) {
+  if (const auto* creation = std::get_if<CreateBucketRequest>(&change))
+    return arrivals_.admit_change(creation->name, arrival, context_.segment_id);
+  if (const auto* setting = std::get_if<SetBucketConfiguration>(&change))
+    return arrivals_.admit_change(setting->change.bucket_name, arrival, context_.segment_id);
+  const BucketId id = std::get<DeleteBucketRequest>(change).bucket;
+  for (const auto& [name, bucket] : context_.map.buckets) {
+    if (bucket.id == id) return arrivals_.admit_change(name, arrival, context_.segment_id);
+  }
+  return {};
+}
+
+// The commands are proposed in the order of their admission.
+Task<Result<EpochResponse>> CatalogService::handle_request(ChangeBucketRequest request) {
   if (const FeatureVersion version = context_.map.header.feature_version;
       version < kFeatureVersion4) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "the cluster has feature_version={}, expected {}", version,
                          kFeatureVersion4);
   }
+  DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_confirmation());
+  if (request.arrival) DODECA_CO_RETURN_IF_ERROR(admit_change(request.change, *request.arrival));
+  if (auto* creation = std::get_if<CreateBucketRequest>(&request.change))
+    co_return co_await handle_request(std::move(*creation));
+  if (auto* deletion = std::get_if<DeleteBucketRequest>(&request.change)) {
+    DODECA_CO_RETURN_IF_ERROR(co_await handle_request(std::move(*deletion)));
+    co_return EpochResponse{context_.map.epoch};
+  }
+  auto& setting = std::get<SetBucketConfiguration>(request.change);
   const Result<Epoch> epoch = co_await commit_bucket_command(
-      command::SetBucketConfiguration{std::move(request.change)}, request.origin);
+      command::SetBucketConfiguration{std::move(setting.change)}, setting.origin);
   co_return epoch.map([](Epoch value) { return EpochResponse{value}; });
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "monitor/leader/history_verifier.h"
-#include "protocol/bucket_protocol.h"
+#include "monitor/services/bucket_arrival_table.h"
 
 namespace dodeca {
 
@@ -15,7 +15,8 @@ class CatalogService {
   Task<Result<EpochResponse>> handle_request(CreateBucketRequest request);
   Task<Result<DeleteBucketResponse>> handle_request(DeleteBucketRequest request);
   Task<Result<EpochResponse>> handle_request(SetBucketCorsRequest request);
-  Task<Result<EpochResponse>> handle_request(SetBucketConfigurationRequest request);
+  Task<Result<EpochResponse>> handle_request(ChangeBucketRequest request);
+  Task<Result<LeaderTime>> handle_request(GetLeaderTimeRequest request);
   Task<Result<CreateKeyRequest::Response>> handle_request(CreateKeyRequest request);
   Task<Result<ChangeResponse>> handle_request(ImportKeyRequest request);
   Task<Result<ListKeysRequest::Response>> handle_request(ListKeysRequest request);
@@ -32,9 +33,12 @@ class CatalogService {
   Task<Result<Epoch>> commit_bucket_command(Command command, ChangeOrigin origin,
                                             bool may_refuse = true);
 
+  Status admit_change(const ChangeBucketRequest::Change& change, const LeaderArrival& arrival);
+
   LeaderContext& context_;
   HistoryVerifier& verifier_;
   Semaphore command_permits_{kMaxRunningCommandCount};
+  BucketArrivalTable arrivals_;
 };
 
 }  // namespace dodeca

@@ -81,8 +81,7 @@ Task<Result<PutWriteResponse>> WriteService::handle_request(PutWriteRequest&& re
   DODECA_CO_RETURN_IF_ERROR(validate_write_request(*node_.connection.get_map(), request));
   DODECA_CO_RETURN_IF_ERROR(check_write_allowed(*node_.connection.get_map(), request));
   const TimePoint now = node_.connection.get_runtime().get_time();
-  const std::optional<TagProposal> concurrent_proposal =
-      node_.key_histories.add_stage(request, now);
+  const KeyHistoryTable::EarlierWrites earlier_writes = node_.key_histories.add_stage(request, now);
   const std::optional<KeyHistoryTable::Commit> commit =
       KeyHistoryTable::prepare_commit(request, now);
   if (confirmed_state) {
@@ -94,8 +93,11 @@ Task<Result<PutWriteResponse>> WriteService::handle_request(PutWriteRequest&& re
                                std::move(confirmed_state->highest_tag),
                                has_other_versions,
                                RepairOutcome::kNoProgress,
-                               concurrent_proposal};
+                               earlier_writes.proposal,
+                               /*is_free_of_stages=*/false,
+                               earlier_writes.has_predecessor};
   }
+  if (commit) DODECA_CO_RETURN_IF_ERROR(node_.key_histories.admit_commit(*commit));
   puller_.observe_write(request.record);
   const bool is_notice = request.record.is_saved && !request.is_write_back;
   WriteOptions options{.sync = is_notice ? SyncPolicy::kDeferred : SyncPolicy::kImmediate};
@@ -111,8 +113,9 @@ Task<Result<PutWriteResponse>> WriteService::handle_request(PutWriteRequest&& re
   DODECA_CO_RETURN_IF_ERROR(result);
   PutWriteResponse response{*is_synced, result->has_pieces || result->is_superseded,
                             std::move(result->highest_tag), result->has_other_versions};
-  response.concurrent_proposal = concurrent_proposal;
   response.is_free_of_stages = !may_lack_stages && !result->has_staged_writes;
+  response.concurrent_proposal = earlier_writes.proposal;
+  response.has_earlier_write = earlier_writes.has_predecessor;
   if (commit) node_.key_histories.add_commit(*commit, response.highest_tag);
   if (!response.has_pieces && request.should_repair) {
     co_await repair_for_writer(id, std::move(request.record), response);

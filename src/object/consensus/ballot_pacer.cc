@@ -1,5 +1,7 @@
 #include "object/consensus/ballot_pacer.h"
 
+#include "protocol/node_protocol.h"
+
 namespace dodeca {
 namespace {
 
@@ -7,7 +9,8 @@ namespace {
 constexpr Duration kMinBallotTimeout = 100ms;
 // A measured duration may include a pause of this process.
 constexpr Duration kMaxRoundDuration = 1s;
-constexpr Duration kMaxPollInterval = 1s;
+// A waiting write must keep counting as running.
+constexpr Duration kMaxPollInterval = kRunningWriteTimeout / 2;
 
 }  // namespace
 
@@ -22,7 +25,12 @@ std::optional<Duration> BallotPacer::compute_max_delay(const Tag& register_tag,
                                   std::min(read_duration, 4 * kMaxRoundDuration) + 1us;
   if (now - register_change_time_ >= kMinBallotTimeout + 8 * round_duration) return std::nullopt;
   if (is_urgent) return round_duration;
-  return round_duration + std::min((now - start_time_) / 2, kMaxPollInterval);
+  return round_duration + std::min((now - queue_end_time_) / 2, kMaxPollInterval);
+}
+
+Duration BallotPacer::compute_max_queue_delay(int predecessor_count, TimePoint now) {
+  queue_end_time_ = now;
+  return std::min<Duration>(2 * predecessor_count * (sync_duration_ + 1ms), kMaxPollInterval);
 }
 
 }  // namespace dodeca

@@ -19,6 +19,8 @@ class KeyCommand {
   virtual Task<Status> extend_value(Proposer& proposer) = 0;
   // Returns whether the present value suffices, so that the command ends once any value is chosen.
   virtual Task<Result<bool>> is_satisfied(Proposer& /*proposer*/) { co_return false; }
+  // Called after check_precondition.
+  virtual ArrivalOrder::OrderedEffect get_effect() const { return {}; }
 };
 
 // A command that appends its staged write, `proposer.record`, to the value.
@@ -26,6 +28,7 @@ class WriteCommand : public KeyCommand {
  public:
   // Otherwise the write keeps the tag and the date from its stage, as an unconditional one does.
   virtual bool follows_base() const { return true; }
+  ArrivalOrder::OrderedEffect get_effect() const override { return {follows_base()}; }
   // Returns whether the write is garbage once a version with other content is saved above it.
   virtual bool keeps_content() const { return false; }
   // Returns the record that must be committed once the write is saved.

@@ -17,10 +17,16 @@ class PaxosDriver {
   // Most commands that lose leave here, without preempting anybody.
   Task<Result<bool>> run_step() {
     const TimePoint read_time = runtime_.get_time();
-    proposer_.stall_detector.begin_step(read_time);
     // In this order, the acceptance includes the write that is the latest record.
     DODECA_CO_RETURN_IF_ERROR(co_await proposer_.read_latest_record());
-    if (!paxos_.get_own_entry()) DODECA_CO_RETURN_IF_ERROR(co_await check_command());
+    if (!paxos_.get_own_entry()) {
+      const Result<int> predecessor_count = co_await check_command();
+      DODECA_CO_RETURN_IF_ERROR(predecessor_count);
+      if (*predecessor_count > 0) {
+        co_await back_off(pacer_.compute_max_queue_delay(*predecessor_count, runtime_.get_time()));
+        co_return false;
+      }
+    }
     DODECA_CO_RETURN_IF_ERROR(co_await proposer_.read_acceptance());
     if (paxos_.is_own_position_decided()) {
       count_rare_path("conditional write learns its outcome without a ballot");
@@ -36,9 +42,7 @@ class PaxosDriver {
     if (*is_satisfied && paxos_.has_choice()) co_return true;
     if (const std::optional<Duration> max_delay = find_max_delay(*ballot, read_time)) {
       count_rare_path("conditional write backs off");
-      const Duration delay(runtime_.generate_random() % max_delay->count());
-      proposer_.stall_detector.exclude_wait(delay);
-      co_await runtime_.sleep_for(delay);
+      co_await back_off(*max_delay);
       co_return false;
     }
     DODECA_CO_RETURN_IF_ERROR(paxos_.count_ballot());
@@ -58,10 +62,17 @@ class PaxosDriver {
                                     is_urgent, now);
   }
 
-  Task<Status> check_command() {
+  Task<> back_off(Duration max_delay) {
+    return runtime_.sleep_for(Duration(runtime_.generate_random() % max_delay.count()));
+  }
+
+  // Returns the number of earlier writes for which the command must wait.
+  Task<Result<int>> check_command() {
     // In this order, a delayed command whose precondition fails gets that answer.
     DODECA_CO_RETURN_IF_ERROR(co_await command_.check_precondition(proposer_));
-    co_return co_await check_cancellation(proposer_.requester);
+    DODECA_CO_RETURN_IF_ERROR(co_await check_cancellation(proposer_.requester));
+    if (proposer_.arrival_order == nullptr) co_return 0;
+    co_return co_await proposer_.arrival_order->count_predecessors(command_.get_effect());
   }
 
   Task<Result<bool>> run_ballot(Tag previous_ballot) {
@@ -93,7 +104,12 @@ class PaxosDriver {
   Task<Result<bool>> propose_extended_value() {
     Status status = paxos_.check_write_not_void(proposer_.record.id);
     const bool is_void = !status;
-    if (status) status = co_await check_command();
+    if (status) {
+      const Result<int> predecessor_count = co_await check_command();
+      if (predecessor_count.value_or(0) > 0)
+        co_return co_await propose_present_value(/*is_pending=*/false, std::nullopt);
+      if (!predecessor_count) status = Failure(predecessor_count.error());
+    }
     if (status) status = co_await command_.extend_value(proposer_);
     if (status) co_return co_await registers_.write_acceptance(paxos_.get_acceptance());
     // This ends the ballot, for which other proposers may be waiting.

@@ -2,8 +2,8 @@
 
 #include "object/consensus/ballot_registers.h"
 #include "object/consensus/key_paxos.h"
-#include "object/consensus/stall_detector.h"
 #include "object/object_client.h"
+#include "object/write/arrival_order.h"
 
 namespace dodeca {
 
@@ -34,9 +34,9 @@ struct Proposer {
   // The command's staged write. Its key, timestamp and begin_epoch are also those of the ballots.
   WriteRecord record;
   Requester* requester = nullptr;
+  ArrivalOrder* arrival_order = nullptr;  // Of `record`, if that is staged.
   BallotRegisters registers{context, record};
   KeyPaxos paxos;
-  StallDetector stall_detector;
 };
 
 }  // namespace dodeca

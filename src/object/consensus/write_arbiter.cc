@@ -9,12 +9,11 @@ namespace dodeca {
 
 Task<Result<WriteArbiter::Decision>> WriteArbiter::choose_version(WriteRecord record,
                                                                   Duration stage_duration,
-                                                                  Requester* requester) {
+                                                                  Requester* requester,
+                                                                  ArrivalOrder& arrival_order) {
   proposer_.record = std::move(record);
   proposer_.requester = requester;
-  if (requester != nullptr && !proposer_.stall_detector.has_begun()) {
-    proposer_.stall_detector.begin_step(requester->get_arrival().estimated_time);
-  }
+  proposer_.arrival_order = &arrival_order;
   if (proposer_.refresh_horizon()) is_chosen_ = false;
   Status status;
   if (!is_chosen_) status = co_await run_key_command(proposer_, *command_, stage_duration);

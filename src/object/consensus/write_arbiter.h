@@ -23,16 +23,11 @@ class WriteArbiter {
   // after each fence rejection. See is_rejection for its errors. Requires: the write is staged,
   // which took `stage_duration`, and a majority probe has succeeded.
   Task<Result<Decision>> choose_version(WriteRecord record, Duration stage_duration,
-                                        Requester* requester);
+                                        Requester* requester, ArrivalOrder& arrival_order);
   // Releases the links of the staged `record`, unless it may still take effect. Best effort.
   Task<> withdraw_write(WriteRecord record);
   // Passes the entry of a failed write, if any, to the finisher.
   void abandon_write();
-  // Returns whether a step since the request's arrival was long. See StallDetector.
-  bool detect_stall() {
-    proposer_.stall_detector.begin_step(proposer_.connection.get_runtime().get_time());
-    return proposer_.stall_detector.has_stalled();
-  }
   // See WriteCommand.
   bool follows_base() const { return command_->follows_base(); }
 

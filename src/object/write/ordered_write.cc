@@ -38,23 +38,11 @@ Task<Status> OrderedWrite::commit_revision(const WriteRecord& base) {
   return commit_links(base.blobs, base.version->attributes);
 }
 
-// The effect or the answer of such a write depends on its base, so it cannot count as overwritten.
-Task<Status> OrderedWrite::check_cancellation() {
-  DODECA_CO_RETURN_IF_ERROR(co_await requester_->check_cancellation());
-  // On a contended key, later writes overtake it without any fault.
-  if (!arbiter_.detect_stall() || !arrival_order_.needs_query()) co_return Status{};
-  const Result<ArrivalOrder::Position> position = co_await arrival_order_.find_position();
-  DODECA_CO_RETURN_IF_ERROR(position);
-  if (*position == ArrivalOrder::Position::kOverwritten) co_return make_superseded_error();
-  co_return Status{};
-}
-
 Task<Status> OrderedWrite::run_attempt(const GroupRoute& route) {
   const Result<Duration> stage_duration = co_await run_stage(route);
   DODECA_CO_RETURN_IF_ERROR(stage_duration);
-  auto decision = co_await arbiter_.choose_version(
-      get_committed_record(), *stage_duration,
-      requester_ != nullptr ? static_cast<Requester*>(this) : nullptr);
+  auto decision = co_await arbiter_.choose_version(get_committed_record(), *stage_duration,
+                                                   requester_, arrival_order_);
   DODECA_CO_RETURN_IF_ERROR(decision);
   version_ = std::move(decision->version);
   std::optional<WriteRecord>& upload_tombstone = decision->upload_tombstone;

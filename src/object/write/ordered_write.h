@@ -7,7 +7,7 @@ namespace dodeca {
 
 // A conditional write, revision or completion: between its stage and its commit, the arbiter orders
 // it among those of its key.
-class OrderedWrite final : public StagedWrite, private Requester {
+class OrderedWrite final : public StagedWrite {
  public:
   OrderedWrite(ReadContext& context, PendingWriteFinisher& finisher, ObjectKey key,
                std::unique_ptr<WriteCommand> command, Requester* requester);
@@ -22,9 +22,6 @@ class OrderedWrite final : public StagedWrite, private Requester {
 
  private:
   Task<Status> run_attempt(const GroupRoute& route) override;
-  // For the arbiter, which calls the second before each proposal. It adds the order of arrival.
-  RequestArrival get_arrival() const override { return requester_->get_arrival(); }
-  Task<Status> check_cancellation() override;
 
   WriteArbiter arbiter_;
 };

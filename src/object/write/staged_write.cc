@@ -104,6 +104,7 @@ Task<Status> StagedWrite::save_version(Version version) {
              has_reachable_write_quorum(connection_, record_.key,
                                         SlotSet::make_full() - transfer_.unsynced_slots))));
   if (status && phase_ != Phase::kOverwritten) phase_ = Phase::kSaved;
+  if (!status) arrival_order_.report_failure();
   // A failed batch explains why the owners lack pieces.
   co_return status || upload_.get_status() ? status : upload_.get_status();
 }
@@ -122,6 +123,7 @@ Task<Result<Duration>> StagedWrite::run_stage(const GroupRoute& route) {
   const Duration duration = connection_.get_runtime().get_time() - start_time;
   if (has_tag()) co_return duration;
   DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);
+  if (requester_ != nullptr) requester_->amend_attributes(version_.attributes);
   dating_.assign_tag(route, record_, transfer_.highest_tag, version_);
   phase_ = Phase::kTagged;
   co_return duration;
@@ -132,6 +134,7 @@ void StagedWrite::observe_stage_response(const GroupRoute& route, SlotIndex slot
                                          const PutWriteResponse& response) {
   if (has_tag()) return;
   dating_.add_response(response);
+  arrival_order_.add_stage_response(slot, response);
   if (!is_write_accepted(response) || !(route.counted_slots - staged_slots_).contains(slot)) return;
   staged_slots_.insert(slot);
   if (staged_slots_.size() == kAnnouncementQuorum) scope_.spawn(run_probe(probe_result_ = {}));

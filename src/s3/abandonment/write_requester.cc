@@ -36,8 +36,8 @@ void WriteRequester::begin_upload(const ObjectKey& key) {
   if (is_presigned_) upload_key_ = std::make_unique<ObjectKey>(key);
 }
 
-void WriteRequester::mark_closed_upload(Metadata& metadata) const {
-  if (is_closed_on_arrival_) metadata[kUnacknowledgedField] = "1";
+void WriteRequester::amend_attributes(ObjectAttributes& attributes) const {
+  if (upload_key_ && exchange_.detect_hang_up()) attributes.metadata[kUnacknowledgedField] = "1";
 }
 
 // The result before the end of the body only saves work.

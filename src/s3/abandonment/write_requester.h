@@ -25,8 +25,6 @@ class WriteRequester final : public Requester {
   // Declares that the body is the content of `key`. If the request is presigned, a close after the
   // body then cancels it only if it might undo an acknowledged write.
   void begin_upload(const ObjectKey& key);
-  // Call after finish_request, with the metadata of that upload.
-  void mark_closed_upload(Metadata& metadata) const;
 
   // Fails for a write whose client has closed the connection.
   Status check_connection() const;
@@ -36,6 +34,8 @@ class WriteRequester final : public Requester {
 
   RequestArrival get_arrival() const override { return arrival_.value(); }
   Task<Status> check_cancellation() override;
+  // Marks an upload whose client has closed the connection.
+  void amend_attributes(ObjectAttributes& attributes) const override;
 
  private:
   bool detect_close() const;

@@ -3,7 +3,7 @@
 namespace dodeca::s3 {
 namespace {
 
-// The monitors do not know when a request arrived, so an older one might undo a later change.
+// The leader orders no arrivals at feature version 3, and none of a change that needs no command.
 constexpr Duration kMaxBucketWriteAge = 2s;
 
 }  // namespace

@@ -8,7 +8,7 @@ OperationTask store_document(OperationContext& context, std::string_view section
   DODECA_CO_RETURN_IF_ERROR(co_await context.wait_for_leader());
   const Status status = co_await context.backend.set_bucket_configuration(
       {bucket, context.bucket_id, std::string(section_name), std::move(document)},
-      context.get_origin());
+      context.get_origin(), &context.requester);
   if (status) co_return HttpResponse(http_status);
   switch (status.error().code) {
     case ErrorCode::kNotFound:

@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "record/write_record.h"
+#include "record/tag_revision.h"
 #include "s3/checksum/checksum.h"
 #include "s3/request/s3_request.h"
 #include "s3/request/xml.h"
@@ -16,7 +16,7 @@ namespace dodeca::s3 {
 using Metadata = decltype(ObjectAttributes::metadata);
 
 inline constexpr std::string_view kUserMetadataPrefix = "x-amz-meta-";
-inline constexpr const char* kTaggingHeader = "x-amz-tagging";
+inline constexpr const char* kTaggingHeader = kTagSetField;
 // The digests of the part lists that a repetition of the object's completion may have.
 inline constexpr const char* kPartListField = "part-list";
 // Present if the client had closed its connection before the upload was stored.

@@ -35,14 +35,14 @@ TEST_F(KeyHistoryTableTest, OnlyACommitOfTheSameKeyEndsAProposal) {
   for (const ObjectKey& key : {part, object_}) {
     table_.add_stage(make_stage(4, key), now_);
     commit_write(make_stage(4, key));
-    EXPECT_EQ(table_.add_stage(make_stage(3, object_), now_).has_value(), key == part);
+    EXPECT_EQ(table_.add_stage(make_stage(3, object_), now_).proposal.has_value(), key == part);
   }
 }
 
 TEST_F(KeyHistoryTableTest, StageLearnsOnlyTheProposalsOfEarlierRequests) {
   table_.add_stage(make_stage(1, object_, 3s), now_);
   table_.add_stage(make_stage(5, object_, 1s), now_);
-  EXPECT_EQ(table_.add_stage(make_stage(2, object_, 2s), now_).value().time_ms, 1);
+  EXPECT_EQ(table_.add_stage(make_stage(2, object_, 2s), now_).proposal.value().time_ms, 1);
 }
 
 TEST_F(KeyHistoryTableTest, ReportsTheEarliestStatedArrivalOfEachKindOfWrite) {

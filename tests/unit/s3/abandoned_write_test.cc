@@ -3,7 +3,6 @@
 
 #include "gateway_fixture.h"
 #include "http/text.h"
-#include "support/known_bug.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -466,7 +465,14 @@ TEST_F(ClosedUploadTest, IsStoredThroughAReusedUrlIfItsCloseFollowsAfterADelay) 
 TEST_F(ClosedUploadTest, WithAPromptCloseReplacesOneWithALateClose) {
   const std::string header = presign_upload();
   ASSERT_EQ(upload_and_close_after(30ms, header, "first"), "first");
-  EXPECT_KNOWN_BUG("L41", upload_and_close_after(0ms, header, "second") == "second");
+  EXPECT_EQ(upload_and_close_after(0ms, header, "second"), "second");
+}
+
+// The limit in docs/guarantees.md: a client that reads the response closes at the same time.
+TEST_F(ClosedUploadTest, ThatClosesAfterItsResponseCountsAsAcknowledged) {
+  const std::string header = presign_upload();
+  ASSERT_EQ(upload_and_close_after(200ms, header, "first"), "first");
+  EXPECT_EQ(upload_and_close_after(0ms, header, "second"), "first");
 }
 
 TEST_F(ClosedUploadTest, WithALateCloseDoesNotUndoAWriteFromAfterItsArrival) {
@@ -603,19 +609,6 @@ TEST_F(DelayedBucketWriteTest, SucceedsWithSlowMonitors) {
   for (const Request& request : requests_) {
     EXPECT_EQ(send_request(request).status / 100, 2) << request.method << request.target;
   }
-}
-
-TEST_F(DelayedBucketWriteTest, CommandInTransitDoesNotUndoALaterWrite) {
-  int request_count = 0;
-  // The first request refreshes the map, and the second is the command.
-  backend_.before_monitor_request = [&] {
-    return server_process_.sleep_for(++request_count == 2 ? 3s : 0s);
-  };
-  TestConnection& connection = start_request({"DELETE", "/bucket?cors="});
-  simulator_.run_for(1s);
-  ASSERT_EQ(get_outcome(make_cors_request()), "200");
-  connection.read_response();
-  EXPECT_KNOWN_BUG("L42", send_request({"GET", "/bucket?cors="}).status == 200);
 }
 
 TEST_F(AbandonmentTest, NoStageDurationLetsAWriteCommitAfterTheResponseToItsRetry) {

@@ -48,6 +48,7 @@ class MemoryBackend::Writer final : public ObjectWriter {
   Task<Status> commit(ObjectAttributes attributes) override {
     DODECA_CO_RETURN_IF_ERROR(backend_.object_status);
     DODECA_CO_RETURN_IF_ERROR(co_await backend_.admit_commit(key_, condition_, requester_));
+    if (requester_ != nullptr) requester_->amend_attributes(attributes);
     modification_time_ = attributes.modification_time;
     WriteRecord record{.key = key_, .version = Version{.attributes = std::move(attributes)}};
     const BlobId blob{++backend_.write_count_};
@@ -67,8 +68,8 @@ class MemoryBackend::Writer final : public ObjectWriter {
   std::string content_;
 };
 
-Task<Status> MemoryBackend::set_bucket_configuration(SectionChange change,
-                                                     ChangeOrigin /*origin*/) {
+Task<Status> MemoryBackend::set_bucket_configuration(SectionChange change, ChangeOrigin /*origin*/,
+                                                     const Requester* /*requester*/) {
   if (before_monitor_request) co_await before_monitor_request();
   DODECA_CO_RETURN_IF_ERROR(monitor_status);
   ++committed_map.epoch;
@@ -85,7 +86,8 @@ Task<Status> MemoryBackend::refresh_map() {
   co_return {};
 }
 
-Task<Status> MemoryBackend::create_bucket(std::string name, ChangeOrigin /*origin*/) {
+Task<Status> MemoryBackend::create_bucket(std::string name, ChangeOrigin /*origin*/,
+                                          const Requester* /*requester*/) {
   if (before_monitor_request) co_await before_monitor_request();
   DODECA_CO_RETURN_IF_ERROR(monitor_status);
   const Bucket bucket{

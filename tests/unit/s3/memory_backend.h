@@ -13,11 +13,13 @@ class MemoryBackend final : public Backend, private ObjectClient {
 
   MapPointer get_map() override { return local_map_; }
   Task<Status> refresh_map() override;
-  Task<Status> create_bucket(std::string name, ChangeOrigin origin) override;
+  Task<Status> create_bucket(std::string name, ChangeOrigin origin,
+                             const Requester* requester) override;
   Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin, Requester* requester) override;
   Task<Result<ListPage>> list_objects(ListQuery query) override;
   const BucketConfigurations& get_bucket_configurations() override { return local_configurations_; }
-  Task<Status> set_bucket_configuration(SectionChange change, ChangeOrigin origin) override;
+  Task<Status> set_bucket_configuration(SectionChange change, ChangeOrigin origin,
+                                        const Requester* requester) override;
   // Answers at once, which gives the oldest answer that the interface allows.
   void submit_attempt_query(AttemptQuery& query) override {
     ++attempt_query_count;

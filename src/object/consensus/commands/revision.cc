@@ -13,6 +13,11 @@ bool has_later_tag_revision(const Tag& tag, const Tag& base) {
          (counter > 0 && tag.revisions.front() > base.revisions.front());
 }
 
+std::string_view find_tag_set(const ObjectAttributes& attributes) {
+  const auto field = attributes.metadata.find(kTagSetField);
+  return field == attributes.metadata.end() ? std::string_view() : field->second;
+}
+
 }  // namespace
 
 Task<Status> RevisionCommand::check_precondition(Proposer& proposer) {
@@ -25,8 +30,10 @@ Task<Status> RevisionCommand::check_precondition(Proposer& proposer) {
   }
   ObjectAttributes& attributes = proposer.record.version->attributes;
   attributes = object->version->attributes;
-  if (update_(attributes)) co_return Status{};
-  co_return make_condition_error();
+  if (!update_(attributes)) co_return make_condition_error();
+  keeps_tags_ = kind_ == RevisionKind::kMetadata &&
+                find_tag_set(attributes) == find_tag_set(object->version->attributes);
+  co_return Status{};
 }
 
 Task<Status> RevisionCommand::extend_value(Proposer& proposer) {

@@ -13,11 +13,13 @@ class RevisionCommand final : public WriteCommand {
   Task<Status> check_precondition(Proposer& proposer) override;
   Task<Status> extend_value(Proposer& proposer) override;
   bool keeps_content() const override { return true; }
+  ArrivalOrder::OrderedEffect get_effect() const override { return {.keeps_tags = keeps_tags_}; }
 
  private:
   Tag base_;
   RevisionKind kind_;
   AttributeUpdate update_;
+  bool keeps_tags_ = false;  // Of the latest revision.
 };
 
 }  // namespace dodeca

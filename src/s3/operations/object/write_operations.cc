@@ -40,7 +40,6 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   if (context.form != nullptr)
     DODECA_CO_RETURN_IF_ERROR(co_await context.form->read_trailing_parts());
   DODECA_CO_RETURN_IF_ERROR(co_await context.requester.finish_request());
-  context.requester.mark_closed_upload(metadata);
   const ObjectHasher::Hashes& hashes = payload->get_hashes();
   ObjectAttributes attributes =
       make_attributes(hashes, std::move(metadata), context.runtime.get_wall_time());

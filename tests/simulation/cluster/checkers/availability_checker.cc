@@ -7,7 +7,6 @@
 #include "map/id_ranges.h"
 #include "map/settings.h"
 #include "map/slot_holders.h"
-#include "object/consensus/stall_detector.h"
 #include "simulation/cluster/harness/disk_inspector.h"
 
 namespace dodeca {
@@ -55,8 +54,7 @@ void AvailabilityChecker::check_operation(const Operation& operation, const Stat
   cluster_.report.count_event("check: operation that must succeed");
   if (status) return;
   if (has_error_code(status, ErrorCode::kSuperseded) && operation.may_be_superseded &&
-      cluster_.simulator.get_time() - operation.start_time >
-          (operation.is_conditional ? StallDetector::kMaxStepDuration : kMaxPromptWriteAge)) {
+      cluster_.simulator.get_time() - operation.start_time > kMaxPromptWriteAge) {
     cluster_.report.count_event("check: delayed write refused");
     return;
   }

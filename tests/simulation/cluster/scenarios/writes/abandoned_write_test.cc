@@ -1,11 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "object/bucket_deletion.h"
-#include "object/consensus/stall_detector.h"
 #include "object/multipart/multipart.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "simulation/cluster/harness/test_requester.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -79,7 +76,8 @@ class DelayedWriteTest : public testing::Test {
         target_.key, run_task(operator_.client->create_upload(target_.key, {})).value());
   }
   Status write_promptly(Kind kind, std::string label) {
-    return run_task(run_write(operator_, target_, kind, std::move(label), nullptr));
+    TestRequester requester(operator_.process->get_time());
+    return run_task(run_write(operator_, target_, kind, std::move(label), &requester));
   }
   void receive_request() { requester_ = TestRequester(gateway_.process->get_time()); }
   void start_delayed_write(Kind kind) {
@@ -156,10 +154,9 @@ class AbandonedWriteTest : public DelayedWriteTest,
     } else {
       partition_ = cluster_.add_partition({{&gateway_}, cluster_.get_nodes()});
     }
-    // A close is visible at once. The order of arrival counts only after these delays.
-    const Duration min_delay =
-        is_ordered(kind) ? StallDetector::kMaxStepDuration : kMaxPromptWriteAge;
-    cluster_.simulator.run_for(fault == Fault::kPartitionAndClose ? 100ms : min_delay + 50ms);
+    // A close is visible at once. The order of arrival counts only after this delay.
+    cluster_.simulator.run_for(fault == Fault::kPartitionAndClose ? 100ms
+                                                                  : kMaxPromptWriteAge + 50ms);
     if (fault == Fault::kPartitionAndClose) requester_.is_abandoned = [] { return true; };
     const bool has_sent_commit = !is_ordered(kind) && requester_.check_count > 0;
     EXPECT_TRUE(write_promptly(later_kind, "later") ||
@@ -177,8 +174,8 @@ class AbandonedWriteTest : public DelayedWriteTest,
     if (fault != Fault::kPartitionAndClose && !is_ordered(kind) && !is_ordered(later_kind)) {
       EXPECT_TRUE(status) << status.error().message;
     }
-    // A commit that is in transit supersedes the conditional successors of the older version.
-    if (!has_sent_commit || !is_ordered(later_kind)) {
+    // A close cannot cancel a commit, and the two requests are concurrent.
+    if (fault != Fault::kPartitionAndClose || !has_sent_commit || !is_ordered(later_kind)) {
       EXPECT_EQ(read_label(kind == Kind::kPart), expected_label);
     }
     return true;
@@ -359,7 +356,7 @@ TEST_F(DelayedWriteTest, ContendedKeyRefusesNoWriteWithoutAFault) {
                     gateway.process->get_time() + 5s, max_duration, finished_count));
   }
   ASSERT_TRUE(cluster_.wait_until([&] { return finished_count == kWriterCount; }, 60s));
-  EXPECT_GT(max_duration, StallDetector::kMaxStepDuration);
+  EXPECT_GT(max_duration, 2 * kMaxPromptWriteAge);
 }
 
 TEST_F(DelayedWriteTest, CommitInTransitDoesNotUndoALaterConditionalWrite) {
@@ -376,8 +373,53 @@ TEST_F(DelayedWriteTest, CommitInTransitDoesNotUndoALaterConditionalWrite) {
   ASSERT_TRUE(write_promptly(Kind::kConditionalPut, "later"));
   ASSERT_EQ(read_label(), "later");
   cluster_.remove_partition(partition_);
+  EXPECT_FALSE(finish_delayed_write());
+  cluster_.simulator.run_for(1min);
+  EXPECT_EQ(read_label(), "later");
+}
+
+TEST_F(DelayedWriteTest, ConditionalWriteWaitsForAnEarlierCommitThatIsBrieflyDelayed) {
+  start_cut_off_put(kSlotCount);
+  cluster_.simulator.run_for(200ms);
+  receive_request();
+  start_delayed_write(Kind::kConditionalPut);
+  cluster_.simulator.run_for(200ms);
+  EXPECT_FALSE(status_);
+  cluster_.remove_partition(partition_);
+  EXPECT_TRUE(finish_delayed_write());
+  EXPECT_TRUE(other_status_.value());
+  EXPECT_EQ(read_label(), "delayed");
+}
+
+TEST_F(DelayedWriteTest, ConditionalWriteDoesNotWaitForAWriteThatHasFailed) {
+  for (const Kind kind : {Kind::kPut, Kind::kConditionalPut}) {
+    receive_request();
+    requester_.is_abandoned = [] { return true; };
+    ASSERT_FALSE(run_delayed_write(kind));
+    cluster_.simulator.run_for(kMaxPromptWriteAge);
+    const TimePoint start_time = cluster_.simulator.get_time();
+    ASSERT_TRUE(write_promptly(Kind::kConditionalPut, "later"));
+    EXPECT_LT(cluster_.simulator.get_time() - start_time, kMaxPromptWriteAge);
+  }
+}
+
+// The limit in docs/guarantees.md: the later write must succeed without that owner.
+TEST_F(DelayedWriteTest, CommitOnAnUnreachableOwnerReplacesALaterConditionalWrite) {
+  receive_request();
+  const MachineList& nodes = cluster_.get_nodes();
+  requester_.is_abandoned = [&] {
+    MachineList others(nodes.begin() + 1, nodes.end());
+    others.push_back(&operator_);
+    partition_ = cluster_.add_partition({{&gateway_, nodes[0]}, others});
+    return false;
+  };
+  start_delayed_write(Kind::kPut);
+  cluster_.simulator.run_for(1s);
+  requester_.is_abandoned = nullptr;
+  ASSERT_TRUE(write_promptly(Kind::kConditionalPut, "later"));
+  cluster_.remove_partition(partition_);
   std::ignore = finish_delayed_write();
-  EXPECT_KNOWN_BUG("L39", read_label() == "later");
+  EXPECT_TRUE(cluster_.wait_until([&] { return read_label() == "delayed"; }, 5min));
 }
 
 // `max_inversion` is the longest time by which a write has arrived before the one that it replaced.
@@ -411,7 +453,7 @@ TEST_F(DelayedWriteTest, ConditionalWriteOfAContendedKeyDoesNotUndoALaterWrite) 
         gateway_, target_.key, gateway_.process->get_time() + 5s, max_inversion, finished_count));
   }
   ASSERT_TRUE(cluster_.wait_until([&] { return finished_count == kWriterCount; }, 60s));
-  EXPECT_KNOWN_BUG("L40", max_inversion <= kMaxPromptWriteAge);
+  EXPECT_LE(max_inversion, kMaxPromptWriteAge);
 }
 
 // A copy to the same key computes a new checksum between its read and its revision.
@@ -429,20 +471,7 @@ TEST_F(DelayedWriteTest, LongSelfCopySucceedsDespiteAConcurrentTagChange) {
       *gateway_.process,
       gateway_.client->revise_version(base, RevisionKind::kMetadata, add_checksum, &requester_));
   EXPECT_EQ(read_label(), "later");
-  EXPECT_KNOWN_BUG("L43", !has_error_code(result, ErrorCode::kSuperseded));
-}
-
-TEST(AbandonedBucketDeletionTest, LeavesTheBucketWritable) {
-  ScriptedCluster cluster({.group_count = 1});
-  Machine& gateway = *cluster.get_gateways()[0];
-  // The client leaves after the first listing.
-  TestRequester requester;
-  requester.is_abandoned = [&] { return !cluster.get_map().header.deleting_buckets.empty(); };
-  const Status status = cluster.simulator.run_task(
-      *gateway.process, delete_bucket(*gateway.connection, cluster.get_bucket(), {}, &requester));
-  EXPECT_TRUE(has_error_code(status, ErrorCode::kConnectionLost));
-  EXPECT_FALSE(requester.is_abandoned());
-  EXPECT_TRUE(cluster.put_object("key", 1));
+  EXPECT_TRUE(result);
 }
 
 }  // namespace

@@ -1,0 +1,71 @@
+#include "object/bucket_change.h"
+
+#include "bucket/cors_section.h"
+
+namespace dodeca {
+namespace {
+
+// Longer than a leader election.
+constexpr Duration kChangeTimeout = 5s;
+
+Task<Result<LeaderArrival>> fetch_arrival(ClusterConnection& connection, RequestArrival arrival,
+                                          TimePoint deadline) {
+  Runtime& runtime = connection.get_runtime();
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    TimePoint send_time;
+    const Result<LeaderTime> time = co_await connection.call_leader(
+        GetLeaderTimeRequest{}, deadline, [&](auto&) { send_time = runtime.get_time(); });
+    DODECA_CO_RETURN_IF_ERROR(time);
+    // The leader has read its clock at some time during the call, so a stall dates the request too
+    // early.
+    const TimePoint now = runtime.get_time();
+    if (is_first_attempt && now - send_time > kMaxPromptWriteAge / 2) continue;
+    const Duration min_time = time->since_election - (now - arrival.estimated_time);
+    co_return LeaderArrival{time->leadership_id, min_time, min_time + kMaxPromptWriteAge};
+  }
+}
+
+template <class Request>
+Task<Result<Epoch>> send_request(ClusterConnection& connection, Request request,
+                                 TimePoint deadline) {
+  const auto response = co_await connection.call_leader(std::move(request), deadline);
+  DODECA_CO_RETURN_IF_ERROR(response);
+  co_return response->epoch;
+}
+
+Task<Result<Epoch>> send_version3_request(ClusterConnection& connection,
+                                          ChangeBucketRequest::Change change, TimePoint deadline) {
+  if (auto* creation = std::get_if<CreateBucketRequest>(&change))
+    co_return co_await send_request(connection, std::move(*creation), deadline);
+  if (auto* deletion = std::get_if<DeleteBucketRequest>(&change))
+    co_return co_await send_request(connection, std::move(*deletion), deadline);
+  auto& [section, origin] = std::get<SetBucketConfiguration>(change);
+  Result<std::vector<CorsRule>> rules = convert_to_version3_rules(section);
+  DODECA_CO_RETURN_IF_ERROR(rules);
+  co_return co_await send_request(
+      connection,
+      SetBucketCorsRequest{section.bucket_name, section.bucket_id, std::move(*rules), origin},
+      deadline);
+}
+
+}  // namespace
+
+Task<Result<Epoch>> change_bucket(ClusterConnection& connection, ChangeBucketRequest::Change change,
+                                  const Requester* requester) {
+  const TimePoint deadline = connection.get_runtime().get_time() + kChangeTimeout;
+  if (connection.get_map()->header.feature_version < kFeatureVersion4)
+    co_return co_await send_version3_request(connection, std::move(change), deadline);
+  ChangeBucketRequest request{std::move(change)};
+  while (true) {
+    if (requester != nullptr) {
+      const Result<LeaderArrival> arrival =
+          co_await fetch_arrival(connection, requester->get_arrival(), deadline);
+      DODECA_CO_RETURN_IF_ERROR(arrival);
+      request.arrival = *arrival;
+    }
+    const Result<Epoch> epoch = co_await send_request(connection, request, deadline);
+    if (!has_error_code(epoch, ErrorCode::kStaleEpoch)) co_return epoch;
+  }
+}
+
+}  // namespace dodeca

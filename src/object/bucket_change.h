@@ -1,0 +1,15 @@
+#pragma once
+
+#include "cluster/cluster_connection.h"
+#include "object/requester.h"
+#include "protocol/bucket_protocol.h"
+
+namespace dodeca {
+
+// Has the leader commit `change`, and returns the resulting epoch. From kFeatureVersion4, it
+// returns kSuperseded instead of undoing a change of the bucket whose request arrived later than
+// that of `requester`, which may be null.
+Task<Result<Epoch>> change_bucket(ClusterConnection& connection, ChangeBucketRequest::Change change,
+                                  const Requester* requester);
+
+}  // namespace dodeca
