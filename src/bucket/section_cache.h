@@ -5,7 +5,7 @@
 
 namespace dodeca {
 
-// Decodes each section of a bucket once per revision.
+// Decodes each section of a bucket once per revision, with its decode_document if it has one.
 class SectionCache {
  public:
   template <ConfigurationSection Section>
@@ -25,7 +25,7 @@ class SectionCache {
       if (!bucket.cors_rules.empty()) return Pointer<Section>(map, &bucket.cors_rules);
     }
     const auto decode = [](const Buffer& document) -> Result<AnyValue> {
-      return deserialize<Value>(document).map(
+      return decode_document<Section>(document).map(
           [](Value value) { return AnyValue(std::make_shared<Value>(std::move(value))); });
     };
     return find_value(configurations, {get_configuration_id(bucket), Section::kName}, decode)
@@ -37,6 +37,15 @@ class SectionCache {
  private:
   using AnyValue = std::shared_ptr<const void>;
   using Key = std::pair<ConfigurationId, std::string_view>;
+
+  template <ConfigurationSection Section>
+  static Result<typename Section::Value> decode_document(const Buffer& document) {
+    if constexpr (requires { Section::decode_document(document); }) {
+      return Section::decode_document(document);
+    } else {
+      return deserialize<typename Section::Value>(document);
+    }
+  }
 
   Result<AnyValue> find_value(const BucketConfigurations& configurations, const Key& key,
                               Result<AnyValue> (*decode)(const Buffer& document));

@@ -77,6 +77,7 @@ Result<Report> run_gateway(const Arguments& arguments) {
   options.domains = arguments.get_list("domain");
   const Result<std::shared_ptr<ServerCertificate>> certificate = load_certificate(arguments);
   DODECA_RETURN_IF_ERROR(certificate);
+  options.is_encrypted = *certificate != nullptr;
   const GatewayThreadPlan threads = plan_gateway_threads(
       list_allowed_cpus(), arguments.is_specified("cpus"),
       arguments.is_specified("threads") ? std::optional(arguments.get_count("threads"))

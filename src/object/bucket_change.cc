@@ -39,7 +39,7 @@ Task<Result<Epoch>> send_version3_request(ClusterConnection& connection,
     co_return co_await send_request(connection, std::move(*creation), deadline);
   if (auto* deletion = std::get_if<DeleteBucketRequest>(&change))
     co_return co_await send_request(connection, std::move(*deletion), deadline);
-  auto& [section, origin] = std::get<SetBucketConfiguration>(change);
+  auto& [section, origin, is_revocation] = std::get<SetBucketConfiguration>(change);
   Result<std::vector<CorsRule>> rules = convert_to_version3_rules(section);
   DODECA_CO_RETURN_IF_ERROR(rules);
   co_return co_await send_request(
@@ -55,6 +55,9 @@ Task<Result<Epoch>> change_bucket(ClusterConnection& connection, ChangeBucketReq
   const TimePoint deadline = connection.get_runtime().get_time() + kChangeTimeout;
   if (connection.get_map()->header.feature_version < kFeatureVersion4)
     co_return co_await send_version3_request(connection, std::move(change), deadline);
+  const auto* setting = std::get_if<SetBucketConfiguration>(&change);
+  const Duration extra_time =
+      setting != nullptr && setting->is_revocation ? kMaxPersistenceTime : 0s;
   ChangeBucketRequest request{std::move(change)};
   while (true) {
     if (requester != nullptr) {
@@ -63,7 +66,7 @@ Task<Result<Epoch>> change_bucket(ClusterConnection& connection, ChangeBucketReq
       DODECA_CO_RETURN_IF_ERROR(arrival);
       request.arrival = *arrival;
     }
-    const Result<Epoch> epoch = co_await send_request(connection, request, deadline);
+    const Result<Epoch> epoch = co_await send_request(connection, request, deadline + extra_time);
     if (!has_error_code(epoch, ErrorCode::kStaleEpoch)) co_return epoch;
   }
 }

@@ -26,9 +26,14 @@ struct LeaderArrival {
   Duration max_time{};
 };
 
+// How long the leader waits for the nodes to store a revocation, before it responds.
+inline constexpr Duration kMaxPersistenceTime = 5s;
+
 struct SetBucketConfiguration {
   SectionChange change;
   ChangeOrigin origin;
+  // The change can take access away, so it must be as durable as the revocation of a key.
+  bool is_revocation = false;
 };
 
 // Returns kStaleEpoch if `arrival` is by the clock of another leader, kSuperseded if the change

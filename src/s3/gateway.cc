@@ -5,6 +5,7 @@
 #include "object/bucket_change.h"
 #include "object/bucket_deletion.h"
 #include "object/multipart/upload_expiry.h"
+#include "s3/authorization/access_sections.h"
 #include "s3/s3_service.h"
 
 namespace dodeca {
@@ -82,7 +83,8 @@ class ClusterBackend final : public s3::Backend {
 
   Task<Status> set_bucket_configuration(SectionChange change, ChangeOrigin origin,
                                         const Requester* requester) override {
-    SetBucketConfiguration setting{std::move(change), std::move(origin)};
+    const bool is_revocation = s3::is_access_section(change.section_name);
+    SetBucketConfiguration setting{std::move(change), std::move(origin), is_revocation};
     DODECA_CO_RETURN_IF_ERROR(co_await change_bucket(connection_, std::move(setting), requester));
     co_return {};
   }
@@ -119,6 +121,7 @@ struct Gateway::Components {
         service(runtime, backend, std::move(options.region), options.max_buffered_bytes),
         server(runtime, std::move(listener), service, options.max_connection_count) {
     service.set_name(options.name);
+    service.set_encrypted(options.is_encrypted);
     service.set_access_log(std::move(options.access_log));
     service.set_domains(std::move(options.domains));
     tasks.spawn(service.get_traffic_meter().send_reports(backend.get_connection(), options.name));

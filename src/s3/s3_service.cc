@@ -5,6 +5,8 @@
 #include "common/log.h"
 #include "s3/abandonment/client_profile.h"
 #include "s3/authorization/access_control.h"
+#include "s3/authorization/authorizer.h"
+#include "s3/operations/acl/acl_operations.h"
 #include "s3/operations/cors/cors.h"
 #include "s3/operations/form/form_upload.h"
 #include "s3/reporting/cancellation_guard.h"
@@ -106,18 +108,32 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   }
   // Before the signature, so that a URL that botocore has signed wrongly also gets the remedy.
   if (route) DODECA_CO_RETURN_IF_ERROR(authorize_presigned_request(*record.request, **route));
-  S3Result<Identity> identity = co_await authenticate_request(form, record);
-  DODECA_CO_RETURN_IF_ERROR(identity);
+  S3Result<Credentials> credentials = co_await authenticate_request(form, record);
+  DODECA_CO_RETURN_IF_ERROR(credentials);
   const S3Request& request = *record.request;
   if (form != nullptr) route = find_route(request);
-  DODECA_CO_RETURN_IF_ERROR(authorize_request(request, route.value_or(nullptr), identity->scope));
+  const RequestOrigin origin{make_ip_address(exchange.get_remote_address()), is_encrypted_};
+  Authorizer access(backend_,
+                    {request, std::move(credentials->principal), origin, runtime_.get_wall_time()});
+  // A deletion of the bucket changes the map or is marked in it.
+  const Epoch initial_epoch = backend_.get_map()->epoch;
+  DODECA_CO_RETURN_IF_ERROR(access.authorize_route(route.value_or(nullptr)));
   DODECA_CO_RETURN_IF_ERROR(route);
+  if (access.get_principal().is_anonymous())
+    DODECA_CO_RETURN_IF_ERROR(validate_anonymous_request(request));
 
   const AdmissionController::Ticket ticket(admission);
-  OperationContext context{runtime_,       backend_,  memory_budget_,
-                           region_,        request,   exchange,
-                           record,         requester, std::move(identity->signatures),
-                           identity->scope};
+  OperationContext context{runtime_,
+                           backend_,
+                           memory_budget_,
+                           region_,
+                           request,
+                           exchange,
+                           record,
+                           requester,
+                           std::move(credentials->signatures),
+                           access.get_principal().scope,
+                           access};
   context.form = form;
   if (!is_read_method(request.http.method)) {
     // The only POST to a bucket is DeleteObjects.
@@ -128,13 +144,16 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
     }
   }
   const bool has_bucket = (*route)->requires_bucket();
-  // A deletion of the bucket changes the map or is marked in it.
-  const Epoch initial_epoch = backend_.get_map()->epoch;
   if (has_bucket) {
     const S3Result<BucketId> bucket_id = co_await find_bucket(backend_, request.bucket);
     DODECA_CO_RETURN_IF_ERROR(bucket_id);
     context.bucket_id = *bucket_id;
+    // The bucket may have entered the map just now, with its policy.
+    if (backend_.get_map()->epoch != initial_epoch)
+      DODECA_CO_RETURN_IF_ERROR(access.authorize_route(*route));
   }
+  if (const auto acl = request.find_header(kAclHeader))
+    DODECA_CO_RETURN_IF_ERROR(co_await admit_acl(context, *acl));
   if ((*route)->reads_body()) {
     DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   } else if (!is_read_method(request.http.method)) {
@@ -156,13 +175,20 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   if (has_bucket && may_be_deleted && (is_read || !response || is_unverified_write)) {
     DODECA_CO_RETURN_IF_ERROR(co_await confirm_bucket(backend_, request.bucket, context.bucket_id));
   }
+  DODECA_CO_RETURN_IF_ERROR(access.authorize_result(response));
   if (response && form != nullptr) response = form->convert_response(*response);
   if (response) response->reservation = std::move(context.reservation);
   co_return response;
 }
 
-Task<S3Result<S3Service::Identity>> S3Service::authenticate_request(FormUpload* form,
-                                                                    AccessRecord& record) {
+Task<S3Result<S3Service::Credentials>> S3Service::authenticate_request(FormUpload* form,
+                                                                       AccessRecord& record) {
+  if (form == nullptr && !is_signed(*record.request)) {
+    // An old map may have a policy that was deleted since.
+    if (!backend_.is_map_confirmed() && !record.request->bucket.empty())
+      DODECA_CO_RETURN_IF_ERROR(co_await backend_.wait_for_confirmed_map());
+    co_return Credentials{SignatureChain(nullptr, {})};
+  }
   const WallTime now = runtime_.get_wall_time();
   S3Result<Authorization> authorization = form != nullptr
                                               ? form->parse_authorization(region_)
@@ -188,7 +214,7 @@ Task<S3Result<S3Service::Identity>> S3Service::authenticate_request(FormUpload* 
     DODECA_CO_RETURN_IF_ERROR(request);
     record.request = *request;
   }
-  co_return Identity{std::move(*signatures), (*key)->scope};
+  co_return Credentials{std::move(*signatures), {std::string(kRootPrincipal), (*key)->scope}};
 }
 
 // The latency of other requests follows their size, so only the memory budget limits them.

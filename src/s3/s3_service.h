@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/client_traffic.h"
+#include "s3/authorization/principal.h"
 #include "s3/routing/router.h"
 #include "s3/transfer/admission_controller.h"
 
@@ -20,6 +21,8 @@ class S3Service final : public HttpHandler {
   void set_domains(std::vector<std::string> domains) { domains_ = std::move(domains); }
   // Errors state it as their HostId.
   void set_name(std::string name) { name_ = std::move(name); }
+  // Declares that the connections use TLS.
+  void set_encrypted(bool is_encrypted) { is_encrypted_ = is_encrypted; }
   void set_access_log(std::shared_ptr<AccessLog> log) { access_log_ = std::move(log); }
   TrafficMeter& get_traffic_meter() { return traffic_meter_; }
   MemoryBudget& get_memory_budget() { return memory_budget_; }
@@ -29,16 +32,16 @@ class S3Service final : public HttpHandler {
   ClientTraits find_client_traits(const HttpRequest& request) const override;
 
  private:
-  struct Identity {
+  struct Credentials {
     SignatureChain signatures;
-    KeyScope scope;
+    Principal principal;
   };
 
   // Both serve record.request. `form` is null unless that is a form upload, which
   // authenticate_request replaces by the equivalent PutObject.
   OperationTask run_operation(HttpExchange& exchange, FormUpload* form, AccessRecord& record,
                               WriteRequester& requester);
-  Task<S3Result<Identity>> authenticate_request(FormUpload* form, AccessRecord& record);
+  Task<S3Result<Credentials>> authenticate_request(FormUpload* form, AccessRecord& record);
   AdmissionController* find_admission_controller(const S3Request& request);
   std::string generate_request_id();
   // Answers, counts and logs a request that could not be parsed.
@@ -54,6 +57,7 @@ class S3Service final : public HttpHandler {
   std::string region_;
   std::string name_;
   std::vector<std::string> domains_;
+  bool is_encrypted_ = false;
   std::shared_ptr<AccessLog> access_log_;  // May be null.
   MemoryBudget memory_budget_;
   AdmissionController read_admission_ = AdmissionController::create_for_reads();

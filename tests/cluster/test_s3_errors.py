@@ -41,16 +41,16 @@ BAD_REQUESTS: list[tuple[str, str, dict[str, str], int, str]] = [
 ]
 UNIMPLEMENTED_REQUESTS: list[tuple[str, str, dict[str, str]]] = [
     ("PUT", KEY, {"Content-Range": "bytes 0-3/1024"}),
-    ("PUT", KEY, {"x-amz-acl": "public-read"}),
+    ("PUT", KEY, {"x-amz-acl": "public-read-write"}),
     ("PUT", KEY, {"x-amz-server-side-encryption": "AES256"}),
     ("PUT", KEY, {"x-amz-object-lock-legal-hold": "ON"}),
     ("PUT", KEY, {"x-amz-write-offset-bytes": "1024"}),
-    ("PUT", f"{KEY}?acl=", {}),
+    ("PUT", f"{KEY}?acl=", {"x-amz-grant-read": "id=other"}),
     ("PUT", f"{KEY}?retention=", {}),
     ("POST", f"{KEY}?restore=", {}),
     ("PUT", f"/{BUCKET}?versioning=", {}),
     ("PUT", f"/{BUCKET}?lifecycle=", {}),
-    ("PUT", f"/{BUCKET}?policy=", {}),
+    ("PUT", f"/{BUCKET}?website=", {}),
     ("DELETE", f"/{BUCKET}?replication=", {}),
 ]
 BAD_REQUESTS += [(*request, 501, "NotImplemented") for request in UNIMPLEMENTED_REQUESTS]

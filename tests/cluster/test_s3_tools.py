@@ -1,5 +1,6 @@
 """Debian's S3 clients work with their default settings, on a cluster with a stopped rack."""
 
+import json
 import random
 import re
 import shutil
@@ -10,7 +11,7 @@ import pytest
 from support.disk_faults import hash_tree
 from support.objects import BOUNDARY_SIZES, MIB
 from support.observed_cluster import ClusterFactory, ObservedCluster
-from support.s3_client import BUCKET, presign_url
+from support.s3_client import BUCKET, presign_url, send_unsigned_request
 from support.s3_tools import run_tool
 
 # From linux-libc-dev and libstdc++, which the compiler needs. Over 1000 files, so LIST has pages.
@@ -108,3 +109,42 @@ def test_ffmpeg_seeks_in_a_video_that_boto3_uploads_and_presigns(
     expected_hashes = hash_frames(str(video_path))
     assert len(re.findall("^0,", expected_hashes, re.MULTILINE)) == 3
     assert hash_frames(url) == expected_hashes
+
+
+def test_ffmpeg_plays_a_stream_that_a_bucket_policy_publishes(
+    degraded_cluster: ObservedCluster, scratch_directory: Path
+) -> None:
+    cluster, bucket = degraded_cluster, "streams"
+    stream_directory, log_path = scratch_directory / "hls", scratch_directory / "frames"
+    stream_directory.mkdir()
+    run_tool(cluster, "ffmpeg", "-f", "lavfi", "-i", "testsrc=duration=4:size=160x120:rate=5",
+             "-c:v", "mpeg2video", "-g", "5", "-hls_time", "1", "-hls_list_size", "0",
+             str(stream_directory / "index.m3u8"))
+    client = cluster.create_objects(bucket).client
+    for path in stream_directory.iterdir():
+        client.upload_file(str(path), bucket, path.name)
+    description = cluster.read_description()
+    url = f"{description['endpoints'][0]}/{bucket}/index.m3u8"
+    assert send_unsigned_request(description, "GET", url).status == 403
+
+    # As `mc anonymous set download` writes it.
+    statements = [
+        {"Action": actions, "Effect": "Allow", "Principal": {"AWS": ["*"]},
+         "Resource": [f"arn:aws:s3:::{bucket}{suffix}"], "Sid": ""}
+        for actions, suffix in [(["s3:GetBucketLocation", "s3:ListBucket"], ""),
+                                (["s3:GetObject"], "/*")]
+    ]
+    policy = json.dumps({"Version": "2012-10-17", "Statement": statements})
+    client.put_bucket_policy(Bucket=bucket, Policy=policy)
+    assert client.get_bucket_policy(Bucket=bucket)["Policy"] == policy
+
+    def hash_frames(source: str) -> str:
+        run_tool(cluster, "ffmpeg", "-y", "-xerror", "-i", source, "-f", "framemd5", str(log_path))
+        return log_path.read_text()
+
+    expected_hashes = hash_frames(str(stream_directory / "index.m3u8"))
+    assert len(re.findall("^0,", expected_hashes, re.MULTILINE)) == 20
+    assert hash_frames(url) == expected_hashes
+    assert send_unsigned_request(description, "DELETE", url).status == 403
+    client.delete_bucket_policy(Bucket=bucket)
+    assert send_unsigned_request(description, "GET", url).status == 403

@@ -2,6 +2,7 @@
 
 #include "fuzz/fuzz_target.h"
 #include "s3/authentication/form_policy.h"
+#include "s3/policy/policy_parser.h"
 #include "s3/request/xml.h"
 #include "s3/transfer/aws_chunked.h"
 #include "unit/s3/gateway_fixture.h"
@@ -187,6 +188,48 @@ Inputs make_policy_seeds() {
           R"(["starts-with", "$Content-Type", ""], ["content-length-range", 1, "2"]]})"};
 }
 
+// Gives every condition key the same value.
+struct RepeatedValue final : s3::ConditionSource {
+  std::optional<s3::ConditionValues> find_values(const s3::ConditionKey& /*key*/) const override {
+    return is_known ? std::optional(s3::ConditionValues{value}) : std::nullopt;
+  }
+
+  std::string value;
+  bool is_known = true;
+};
+
+// A decision that needs no value must hold for any value.
+void run_access_policy_input(std::string_view input) {
+  const std::vector<std::string_view> parts = split_parts(input);
+  for (const auto kind :
+       {s3::PolicyKind::kBucket, s3::PolicyKind::kIdentity, s3::PolicyKind::kTrust}) {
+    const Result<s3::Policy> policy = s3::parse_policy(parts.front(), kind);
+    if (!policy) continue;
+    RepeatedValue source;
+    source.value = parts.back().substr(0, s3::kMaxKeySize);
+    const s3::Verdict verdict = s3::evaluate_policy(
+        *policy, {"user/a", "s3:GetObject", "arn:aws:s3:::bucket/" + source.value, source});
+    source.is_known = false;
+    const s3::Verdict early = s3::evaluate_policy(*policy, {"user/a", "s3:GetObject", {}, source});
+    DODECA_CHECK(early.allowance == s3::Match::kUnknown || early.allowance == verdict.allowance);
+    DODECA_CHECK(early.denial == s3::Match::kUnknown || early.denial == verdict.denial);
+  }
+}
+
+Inputs make_access_policy_seeds() {
+  return {
+      join_parts(
+          {R"({"Version": "2012-10-17", "Statement": [{"Effect": "Allow", "Principal": "*", )"
+           R"("Action": ["s3:Get*"], "Resource": "arn:aws:s3:::b*/${aws:username}/?", )"
+           R"("Condition": {"ForAnyValue:StringLikeIfExists": {"s3:prefix": "a*"}}}]})",
+           "a/b"}),
+      join_parts({R"({"Statement": {"Effect": "Deny", "NotAction": "s3:Put*", "Resource": "*", )"
+                  R"("Condition": {"NotIpAddress": {"aws:SourceIp": ["10.0.0.0/8", "::1"]}, )"
+                  R"("DateLessThan": {"aws:CurrentTime": "2030-01-01T00:00:00Z"}}}})",
+                  "11.0.0.1"}),
+      R"({"Statement": {"Effect": "Allow", "Action": "*", "Principal": {"AWS": "arn:aws:iam:::user/a"}}})"};
+}
+
 void run_xml_input(std::string_view input) { std::ignore = s3::parse_xml(input, "Delete"); }
 
 Inputs make_xml_seeds() { return {std::string(kDeleteDocument)}; }
@@ -194,7 +237,8 @@ Inputs make_xml_seeds() { return {std::string(kDeleteDocument)}; }
 }  // namespace
 
 FuzzTargets make_s3_targets() {
-  return {{"http_and_signature", make_http_seeds, run_http_input},
+  return {{"access_policy", make_access_policy_seeds, run_access_policy_input},
+          {"http_and_signature", make_http_seeds, run_http_input},
           {"s3_operations", make_operation_seeds, run_operation_input},
           {"aws_chunked", make_chunked_seeds, run_chunked_input},
           {"form", make_form_seeds, run_form_input},

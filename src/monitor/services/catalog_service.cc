@@ -116,6 +116,8 @@ Task<Result<EpochResponse>> CatalogService::handle_request(ChangeBucketRequest r
   auto& setting = std::get<SetBucketConfiguration>(request.change);
   const Result<Epoch> epoch = co_await commit_bucket_command(
       command::SetBucketConfiguration{std::move(setting.change)}, setting.origin);
+  if (epoch && setting.is_revocation)
+    DODECA_CO_RETURN_IF_ERROR(co_await verifier_.persist_map_on_nodes());
   co_return epoch.map([](Epoch value) { return EpochResponse{value}; });
 }
 

@@ -239,6 +239,11 @@ S3Result<Authorization> parse_authorization(const S3Request& request, std::strin
       header ? parse_header_authorization(request.http, *header, truncate_to_seconds(now))
              : parse_query_authorization(request, truncate_to_seconds(now));
   DODECA_RETURN_IF_ERROR(authorization);
+  // Only the empty region distinguishes it from an object in the bucket "minio".
+  if (request.path.starts_with("/minio/admin/") &&
+      authorization->scope.ends_with("//s3/aws4_request"))
+    return make_s3_error(kNotImplemented,
+                         "MinIO's admin API is not implemented; use the dodeca command");
   DODECA_RETURN_IF_ERROR(validate_fields(*authorization, region));
   DODECA_RETURN_IF_ERROR(validate_signed_headers(request.http, authorization->signed_headers));
   return authorization;

@@ -26,6 +26,10 @@ struct Authorization {
   std::string_view payload_hash;
 };
 
+inline bool is_signed(const S3Request& request) {
+  return request.http.find_header("authorization") || request.is_presigned();
+}
+
 // Checks everything that needs no secret: the syntax, the scope, the time, and that Host and the
 // x-amz-* headers are signed.
 S3Result<Authorization> parse_authorization(const S3Request& request, std::string_view region,

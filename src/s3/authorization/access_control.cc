@@ -33,7 +33,7 @@ bool is_body_signed(const S3Request& request) {
 
 }  // namespace
 
-S3Status evaluate_access(const KeyScope& scope, const AccessRequest& request) {
+S3Status check_key_scope(const KeyScope& scope, const AccessRequest& request) {
   const auto& [action_name, level] = request.action;
   if (scope.is_read_only && is_write(level)) {
     return make_s3_error(kAccessDenied, "the access key is read-only, which excludes action={}",
@@ -63,34 +63,15 @@ S3Status evaluate_access(const KeyScope& scope, const AccessRequest& request) {
   return {};
 }
 
-S3Status authorize_request(const S3Request& request, const Route* route, const KeyScope& scope) {
-  if (route == nullptr) {
-    const std::string_view method = request.http.method;
-    const Action action{method, is_read_method(method) ? AccessLevel::kRead : AccessLevel::kAppend};
-    return evaluate_access(scope, {action, request.bucket, {}, true});
+S3Status validate_anonymous_request(const S3Request& request) {
+  if (request.find_header("x-amz-content-sha256").value_or("").starts_with("STREAMING-AWS4"))
+    return make_s3_error(kAccessDenied, "the request is not signed, but its chunks are");
+  // A link could otherwise make a browser run any public object as a page of this site.
+  for (const auto& [name, value] : request.parameters) {
+    if (name.starts_with("response-"))
+      return make_s3_error(kInvalidRequest, "parameter={} requires a signed request", name);
   }
-  AccessRequest access{route->action, request.bucket};
-  switch (route->resource) {
-    case ResourceKind::kService:
-    case ResourceKind::kBucket:
-      break;
-    case ResourceKind::kNewBucket:
-    case ResourceKind::kKeysInBody:
-      access.is_preliminary = true;
-      break;
-    case ResourceKind::kKeyPrefix:
-      access.key = request.find_parameter("prefix").value_or("");
-      break;
-    case ResourceKind::kObject:
-    case ResourceKind::kObjectAndCopySource:
-      access.key = request.key;
-      break;
-  }
-  DODECA_RETURN_IF_ERROR(evaluate_access(scope, access));
-  if (route->resource != ResourceKind::kObjectAndCopySource) return {};
-  const S3Result<Resource> source = parse_copy_source(request);
-  DODECA_RETURN_IF_ERROR(source);
-  return evaluate_access(scope, {kGetObjectAction, source->bucket, source->key});
+  return {};
 }
 
 S3Status authorize_presigned_request(const S3Request& request, const Route& route) {

@@ -1,5 +1,7 @@
 #include "s3/operations/operations.h"
 
+#include "s3/authorization/authorizer.h"
+
 namespace dodeca::s3 {
 namespace {
 
@@ -39,10 +41,9 @@ Task<S3Status> OperationContext::reserve_memory(std::uint64_t size) {
   co_return check_client_waits();
 }
 
-Task<S3Result<std::optional<XmlElement>>> OperationContext::read_xml_body(
-    std::string_view root_name, XmlBodyOptions options) {
-  S3Result<Payload> payload =
-      Payload::create(request, exchange, signatures, options.max_size, options.payload);
+Task<S3Result<std::string>> OperationContext::read_body(std::size_t max_size,
+                                                        PayloadOptions options) {
+  S3Result<Payload> payload = Payload::create(request, exchange, signatures, max_size, options);
   DODECA_CO_RETURN_IF_ERROR(payload);
   // For the text, the elements and the response.
   DODECA_CO_RETURN_IF_ERROR(co_await reserve_memory(4 * payload->get_max_size()));
@@ -54,8 +55,15 @@ Task<S3Result<std::optional<XmlElement>>> OperationContext::read_xml_body(
     text += bytes->get_view();
   }
   DODECA_CO_RETURN_IF_ERROR(co_await requester.finish_request());
-  if (text.empty()) co_return std::nullopt;
-  co_return parse_xml(text, root_name, options.max_element_count);
+  co_return text;
+}
+
+Task<S3Result<std::optional<XmlElement>>> OperationContext::read_xml_body(
+    std::string_view root_name, XmlBodyOptions options) {
+  const S3Result<std::string> text = co_await read_body(options.max_size, options.payload);
+  DODECA_CO_RETURN_IF_ERROR(text);
+  if (text->empty()) co_return std::nullopt;
+  co_return parse_xml(*text, root_name, options.max_element_count);
 }
 
 S3Failure convert_read_error(const Error& error, std::string_view key) {
@@ -67,13 +75,14 @@ Task<S3Result<WriteRecord>> read_record(OperationContext& context, CachePolicy p
   Result<WriteRecord> record =
       co_await context.get_object_client().get_record(context.get_object_key(), policy);
   if (!record) co_return convert_read_error(record.error(), context.request.key);
+  DODECA_CO_RETURN_IF_ERROR(context.access.authorize_object(record->version->attributes));
   co_return std::move(*record);
 }
 
 void add_owner_element(XmlWriter& xml, std::string_view name) {
   xml.open_element(name);
-  xml.add_element("ID", "dodeca");
-  xml.add_element("DisplayName", "dodeca");
+  xml.add_element("ID", kOwnerId);
+  xml.add_element("DisplayName", kOwnerId);
   xml.close_element();
 }
 

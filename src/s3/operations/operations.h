@@ -30,9 +30,10 @@ struct XmlBodyOptions {
   PayloadOptions payload;
 };
 
+class Authorizer;
 class FormUpload;
 
-// An authenticated request.
+// A request that has passed Authorizer::authorize_route.
 struct OperationContext {
   ObjectKey get_object_key() const { return {bucket_id, request.key}; }
   ObjectClient& get_object_client() const { return backend.get_object_client(); }
@@ -45,7 +46,9 @@ struct OperationContext {
   Task<Status> wait_for_leader() const;
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
   Task<S3Status> reserve_memory(std::uint64_t size);
-  // Reads and verifies the body. Returns nothing if it is empty.
+  // Reads and verifies the body.
+  Task<S3Result<std::string>> read_body(std::size_t max_size, PayloadOptions options = {});
+  // Returns nothing if the body is empty.
   Task<S3Result<std::optional<XmlElement>>> read_xml_body(std::string_view root_name,
                                                           XmlBodyOptions options = {});
 
@@ -58,8 +61,9 @@ struct OperationContext {
   AccessRecord& record;
   WriteRequester& requester;
   SignatureChain signatures;
-  const KeyScope& key_scope;  // It covers the request.
-  BucketId bucket_id{};       // Set if the route requires an existing bucket.
+  const KeyScope& key_scope;  // Of `access`.
+  Authorizer& access;
+  BucketId bucket_id{};  // Set if the route requires an existing bucket.
   MemoryBudget::Reservation reservation;
   FormUpload* form = nullptr;  // Set if `request` stands for a form upload.
 };
@@ -68,10 +72,11 @@ using OperationTask = Task<S3Result<HttpResponse>>;
 
 // Converts an error of get_record or open_object.
 S3Failure convert_read_error(const Error& error, std::string_view key);
-// Returns the latest version of the object that the request names.
+// Returns the latest version of the object that the request names, and authorizes the access to it.
 Task<S3Result<WriteRecord>> read_record(OperationContext& context,
                                         CachePolicy policy = CachePolicy::kValidate);
 // The cluster is one account, which owns every bucket and object.
+inline constexpr std::string_view kOwnerId = "dodeca";
 void add_owner_element(XmlWriter& xml, std::string_view name = "Owner");
 
 }  // namespace dodeca::s3

@@ -2,6 +2,19 @@
 
 namespace dodeca::s3 {
 
+S3Failure convert_section_error(const Error& error, std::string_view bucket) {
+  switch (error.code) {
+    case ErrorCode::kNotFound:
+      return make_missing_bucket_error(bucket);
+    case ErrorCode::kInvalidArgument:
+      return S3Failure(S3Error(kInvalidRequest, error.message));
+    case ErrorCode::kFailedPrecondition:
+      return S3Failure(S3Error(kNotImplemented, error.message));
+    default:
+      return S3Failure(error);
+  }
+}
+
 OperationTask store_document(OperationContext& context, std::string_view section_name,
                              std::optional<Buffer> document, int http_status) {
   const std::string& bucket = context.request.bucket;
@@ -10,16 +23,7 @@ OperationTask store_document(OperationContext& context, std::string_view section
       {bucket, context.bucket_id, std::string(section_name), std::move(document)},
       context.get_origin(), &context.requester);
   if (status) co_return HttpResponse(http_status);
-  switch (status.error().code) {
-    case ErrorCode::kNotFound:
-      co_return make_missing_bucket_error(bucket);
-    case ErrorCode::kInvalidArgument:
-      co_return S3Failure(S3Error(kInvalidRequest, status.error().message));
-    case ErrorCode::kFailedPrecondition:
-      co_return S3Failure(S3Error(kNotImplemented, status.error().message));
-    default:
-      co_return S3Failure(status.error());
-  }
+  co_return convert_section_error(status.error(), bucket);
 }
 
 }  // namespace dodeca::s3

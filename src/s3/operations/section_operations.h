@@ -6,6 +6,9 @@
 
 namespace dodeca::s3 {
 
+// Converts an error of Backend::set_bucket_configuration.
+S3Failure convert_section_error(const Error& error, std::string_view bucket);
+
 // An absent `document` deletes the section. The response has `http_status`.
 OperationTask store_document(OperationContext& context, std::string_view section_name,
                              std::optional<Buffer> document, int http_status);

@@ -19,8 +19,24 @@ bool is_descriptive_header(std::string_view name) {
          std::ranges::find(kContentHeaders, name) != kContentHeaders.end();
 }
 
+bool is_private_acl(std::string_view acl) {
+  const std::string name = convert_to_lowercase(acl);
+  return name == "private" || name == "bucket-owner-full-control" || name == "bucket-owner-read";
+}
+
+void set_acl(std::string_view acl, Metadata& metadata) {
+  metadata.erase(kAclHeader);
+  if (!is_private_acl(acl)) metadata[kAclHeader] = convert_to_lowercase(acl);
+}
+
+std::string_view get_acl(const Metadata& metadata) {
+  const auto entry = metadata.find(kAclHeader);
+  return entry == metadata.end() ? "private" : std::string_view(entry->second);
+}
+
 S3Result<Metadata> parse_metadata(const S3Request& request) {
   Metadata metadata;
+  if (const auto acl = request.find_header(kAclHeader)) set_acl(*acl, metadata);
   std::size_t user_size = 0;
   std::size_t total_size = 0;
   for (const auto& [name, value] : request.get_headers()) {

@@ -2,7 +2,7 @@
 
 // The S3 meaning of ObjectAttributes. Its etag is the hexadecimal MD5, without quotes. Its metadata
 // holds, by lowercase header name: the content headers, x-amz-meta-*, one x-amz-checksum-*,
-// x-amz-tagging, kPartListField and kUnacknowledgedField.
+// x-amz-tagging, x-amz-acl, kPartListField and kUnacknowledgedField.
 
 #include <array>
 
@@ -17,6 +17,7 @@ using Metadata = decltype(ObjectAttributes::metadata);
 
 inline constexpr std::string_view kUserMetadataPrefix = "x-amz-meta-";
 inline constexpr const char* kTaggingHeader = kTagSetField;
+inline constexpr const char* kAclHeader = "x-amz-acl";
 // The digests of the part lists that a repetition of the object's completion may have.
 inline constexpr const char* kPartListField = "part-list";
 // Present if the client had closed its connection before the upload was stored.
@@ -27,7 +28,12 @@ inline constexpr std::array<std::string_view, 6> kContentHeaders = {
 
 // Returns whether `name` is a content header or user metadata.
 bool is_descriptive_header(std::string_view name);
-// Returns the content headers and the user metadata of `request`.
+// The cluster is one account, so several canned ACLs mean "private".
+bool is_private_acl(std::string_view acl);
+// Replaces the canned ACL, which must be valid.
+void set_acl(std::string_view acl, Metadata& metadata);
+std::string_view get_acl(const Metadata& metadata);
+// Returns the content headers, the user metadata and the ACL of `request`.
 S3Result<Metadata> parse_metadata(const S3Request& request);
 // Validates the x-amz-tagging header of `request` and adds it to `metadata`.
 S3Status add_tags(const S3Request& request, Metadata& metadata);

@@ -141,6 +141,9 @@ S3Result<S3Request> parse_s3_request(const HttpRequest& http,
   if (request.find_parameter("AWSAccessKeyId")) {
     request.query_signature_v2 = extract_query_signature_v2(request.parameters);
   }
+  // MinIO's extension repeats this parameter.
+  if (request.key.empty() && request.find_parameter("events"))
+    return make_s3_error(kNotImplemented, "listening for bucket events is not implemented");
   for (const auto& [name, value] : request.parameters) {
     if (request.find_parameter(name) != value) {
       return make_argument_error(name, value, "conflicts with another value of the parameter");

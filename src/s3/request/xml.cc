@@ -113,8 +113,10 @@ XmlWriter::XmlWriter(std::string_view root_name, Namespace root_namespace)
                               : "")),
       open_names_{root_name} {}
 
-void XmlWriter::open_element(std::string_view name) {
-  output_.append("<").append(name).append(">");
+void XmlWriter::open_element(std::string_view name, std::string_view attributes) {
+  output_.append("<").append(name);
+  if (!attributes.empty()) output_.append(" ").append(attributes);
+  output_.append(">");
   open_names_.push_back(name);
 }
 

@@ -29,7 +29,8 @@ class XmlWriter {
 
   explicit XmlWriter(std::string_view root_name, Namespace root_namespace = Namespace::kS3);
 
-  void open_element(std::string_view name);
+  // `attributes` must be escaped.
+  void open_element(std::string_view name, std::string_view attributes = {});
   void close_element();
   // Escapes `text`, which must be UTF-8. As in S3, control characters become character references.
   void add_text(std::string_view text);

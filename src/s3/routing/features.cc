@@ -4,7 +4,7 @@
 #include <array>
 #include <cctype>
 
-#include "s3/request/s3_request.h"
+#include "s3/request/object_metadata.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -69,17 +69,12 @@ constexpr auto kFeatureParameters = std::to_array<std::string_view>({"abac",
 constexpr auto kChecksumOptions = std::to_array<std::string_view>(
     {"x-amz-checksum-algorithm", "x-amz-checksum-mode", "x-amz-checksum-type"});
 
-// The cluster is one account, so these all mean the same.
-constexpr auto kPrivateAcls =
-    std::to_array<std::string_view>({"bucket-owner-full-control", "bucket-owner-read", "private"});
-
 }  // namespace
 
 bool is_feature_header(std::string_view method, std::string_view name, std::string_view value) {
   const auto is_prefix = [&](std::string_view prefix) { return name.starts_with(prefix); };
   if (std::ranges::any_of(kFeatureHeaderPrefixes, is_prefix)) return true;
-  if (name == "x-amz-acl")
-    return std::ranges::count(kPrivateAcls, convert_to_lowercase(value)) == 0;
+  if (name == kAclHeader) return !is_private_acl(value);
   if (is_read_method(method)) return false;
   // s3fs-fuse repeats the copy source in CreateMultipartUpload.
   if (is_prefix("x-amz-copy-source")) return method == "PUT";

@@ -22,7 +22,9 @@ Names get_payload_headers() {
                       "x-amz-sdk-checksum-algorithm", "x-amz-trailer"}});
 }
 
-Names get_new_object_headers() { return {"x-amz-storage-class=STANDARD", "x-amz-tagging"}; }
+Names get_new_object_headers() {
+  return {"x-amz-acl", "x-amz-storage-class=STANDARD", "x-amz-tagging"};
+}
 
 Names get_write_condition_headers() { return {"if-match", "if-none-match=*"}; }
 

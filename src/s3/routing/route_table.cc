@@ -1,5 +1,6 @@
 #include "s3/routing/route_table.h"
 
+#include "s3/operations/acl/acl_operations.h"
 #include "s3/operations/bucket/bucket_operations.h"
 #include "s3/operations/bucket_tagging/bucket_tagging_operations.h"
 #include "s3/operations/copy/copy_operations.h"
@@ -7,6 +8,7 @@
 #include "s3/operations/list/list_operations.h"
 #include "s3/operations/multipart/multipart_operations.h"
 #include "s3/operations/object/object_operations.h"
+#include "s3/operations/policy/policy_operations.h"
 #include "s3/operations/tagging/tagging_operations.h"
 
 namespace dodeca::s3 {
@@ -14,8 +16,10 @@ namespace {
 
 // One entry per directory of s3/operations/.
 constexpr std::array kRouteFactories = {
-    make_tagging_routes, make_multipart_routes, make_copy_routes,           make_object_routes,
-    make_cors_routes,    make_bucket_routes,    make_bucket_tagging_routes, make_list_routes,
+    make_acl_routes,       make_policy_routes, make_tagging_routes,
+    make_multipart_routes, make_copy_routes,   make_object_routes,
+    make_cors_routes,      make_bucket_routes, make_bucket_tagging_routes,
+    make_list_routes,
 };
 
 // A route precedes those with fewer selectors. The frequent ones, for objects, come first.

@@ -97,6 +97,23 @@ TEST_F(AccessTest, UrlOfSignatureVersion2CannotSelectAnUnsignedSubresource) {
   EXPECT_FALSE(is_allowed("publicAccessBlock"));
 }
 
+// rclone lists a path only after a HEAD has shown that it is no object.
+TEST_F(AccessTest, KeyWithAPrefixLearnsThatItsDirectoryIsNoObject) {
+  put_object("file", "content");
+  set_scope({.prefix = "team/"});
+  EXPECT_EQ(send_request({"HEAD", "/bucket/team"}).status, 404);
+  EXPECT_EQ(send_request({"HEAD", "/bucket/tea"}).status, 403);
+  set_scope({.prefix = "file/"});
+  EXPECT_EQ(send_request({"HEAD", "/bucket/file"}).status, 403);
+  EXPECT_EQ(get_outcome({"GET", "/bucket/file", {{"if-match", "other"}}}), "403 AccessDenied");
+}
+
+TEST_F(AccessTest, ExtensionsOfMinioAreNotImplemented) {
+  EXPECT_EQ(get_outcome({"GET", "/bucket?events=a&events=b&ping=10"}), "501 NotImplemented");
+  EXPECT_EQ(get_outcome({.method = "GET", .target = "/minio/admin/v3/info", .region = ""}),
+            "501 NotImplemented");
+}
+
 TEST_F(AccessTest, ReadOnlyKeyChangesNothing) {
   set_scope({.is_read_only = true});
   for (const char* method : {"PUT", "POST", "DELETE"}) {

@@ -120,7 +120,7 @@ TEST_F(CompatibilityTest, RejectsInputThatMaySelectAMissingFeature) {
   const Request requests[] = {
       {"DELETE", "/bucket?futureSubresource="},
       {"PUT", "/bucket/a?futureSubresource="},
-      {"PUT", "/bucket/a?acl=1"},
+      {"PUT", "/bucket/a?torrent=1"},
       {"DELETE", "/bucket?website="},
       {"DELETE", "/bucket/a", {{"x-amz-if-match-size", "1"}}},
       {"DELETE", "/bucket/a", {{"if-unmodified-since", "Fri, 24 May 2002 00:00:00 GMT"}}},

@@ -105,7 +105,7 @@ TEST_F(FormUploadTest, RejectsWhatThePolicyDoesNotAllow) {
       {format_form({{"x-amz-copy-source", "bucket/a"}}, R"(, {"x-amz-copy-source": "bucket/a"})",
                    ""),
        "400 InvalidArgument"},
-      {format_form({{"acl", "public-read"}}, R"(, {"acl": "public-read"})", ""),
+      {format_form({{"acl", "public-read-write"}}, R"(, {"acl": "public-read-write"})", ""),
        "501 NotImplemented"},
       {format_form({{"x-amz-checksum-crc32", "AAAAAA=="}},
                    R"(, {"x-amz-checksum-crc32": "AAAAAA=="})", "a"),

@@ -308,22 +308,22 @@ TEST_F(ObjectTest, RejectsInvalidKeys) {
 TEST_F(ObjectTest, NeverIgnoresAnUnimplementedFeature) {
   put_object("a", kContent);
   std::vector<Request> requests = {
-      {"DELETE", "/bucket?policy="},
+      {"DELETE", "/bucket?website="},
       {"POST", "/bucket"},
       {"POST", "/bucket/a?restore="},
       {"PUT", "/bucket/a?partNumber=1"},
       {"PUT", "/bucket?versioning="},
-      {"GET", "/bucket?policy="},
+      {"GET", "/bucket?website="},
       {"PUT", "/other", {{"x-amz-bucket-object-lock-enabled", "true"}}}};
   for (const char* method : {"GET", "PUT", "DELETE"}) {
     for (const std::string query :
-         {"acl=", "attributes=", "retention=", "versionId=1", "x-amz-acl=public-read"}) {
+         {"torrent=", "attributes=", "retention=", "versionId=1", "x-amz-acl=public-read-write"}) {
       requests.push_back({method, "/bucket/a?" + query});
     }
   }
   for (const auto& header : Headers{{"content-range", "bytes 0-0/9"},
                                     {"if-none-match", kEtag},
-                                    {"x-amz-acl", "public-read"},
+                                    {"x-amz-acl", "public-read-write"},
                                     {"x-amz-checksum-xxhash64", "AAAAAAAAAAA="},
                                     {"x-amz-copy-source-range", "bytes=0-0"},
                                     {"x-amz-grant-read", "id=a"},

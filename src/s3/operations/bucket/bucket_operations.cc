@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "s3/authorization/access_control.h"
+#include "s3/authorization/authorizer.h"
+#include "s3/operations/acl/acl_operations.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -92,7 +93,7 @@ OperationTask create_bucket(OperationContext& context) {
     is_existing = (co_await confirm_bucket(context.backend, name, bucket)).has_value();
   }
   // A key that may not create the bucket may still be told that it exists.
-  const S3Status access = evaluate_access(context.key_scope, {kCreateBucketAction, name});
+  const S3Status access = context.access.authorize({kCreateBucketAction, name});
   if (!is_existing && !access) {
     const S3Result<BucketId> bucket = co_await find_bucket(context.backend, name);
     if (!bucket && bucket.error().code.name == kNoSuchBucket.name)
@@ -118,6 +119,7 @@ OperationTask create_bucket(OperationContext& context) {
         make_s3_error(kBucketAlreadyOwnedByYou, "bucket={} exists already", name),
         {{"BucketName", name}});
   }
+  DODECA_CO_RETURN_IF_ERROR(co_await apply_new_bucket_acl(context, is_existing));
   HttpResponse response;
   response.add_header("Location", "/" + name);
   co_return response;

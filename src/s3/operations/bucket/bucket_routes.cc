@@ -17,10 +17,10 @@ std::vector<Route> make_bucket_routes() {
        .action = kCreateBucketAction,
        .resource = kNewBucket,
        .operation = create_bucket,
-       .headers =
-           join_names({get_payload_headers(),
-                       {"x-amz-bucket-namespace=global", "x-amz-bucket-object-lock-enabled=false",
-                        "x-amz-object-ownership=BucketOwnerEnforced"}})},
+       .headers = join_names(
+           {get_payload_headers(),
+            {"x-amz-acl", "x-amz-bucket-namespace=global", "x-amz-bucket-object-lock-enabled=false",
+             "x-amz-object-ownership=BucketOwnerEnforced"}})},
       {.name = "DeleteBucket",
        .method = "DELETE",
        .action = {"s3:DeleteBucket", kModify},

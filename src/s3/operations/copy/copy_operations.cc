@@ -1,6 +1,7 @@
 #include "s3/operations/copy/copy_operations.h"
 
 #include "s3/abandonment/keep_alive.h"
+#include "s3/authorization/authorizer.h"
 #include "s3/checksum/checksum_headers.h"
 #include "s3/operations/multipart/multipart_request.h"
 #include "s3/request/object_metadata.h"
@@ -29,6 +30,7 @@ S3Result<Metadata> derive_copy_metadata(const S3Request& request, const Metadata
   DODECA_RETURN_IF_ERROR(replaces_tags);
   S3Result<Metadata> metadata = *replaces_metadata ? parse_metadata(request) : Metadata();
   DODECA_RETURN_IF_ERROR(metadata);
+  if (const auto acl = request.find_header(kAclHeader)) set_acl(*acl, *metadata);
   if (*replaces_tags) DODECA_RETURN_IF_ERROR(add_tags(request, *metadata));
   for (const auto& [name, value] : source_metadata) {
     if ((is_descriptive_header(name) && !*replaces_metadata) ||
@@ -110,6 +112,7 @@ Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext&
 
   DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   const WriteRecord& record = (*reader)->get_record();
+  DODECA_CO_RETURN_IF_ERROR(context.access.authorize_object(record.version->attributes));
   DODECA_CO_RETURN_IF_ERROR(validate_copy_conditions(request, record.version->attributes));
   const auto [begin, end] = (*reader)->get_interval();
   if (*range && (*range)->length != end - begin) {

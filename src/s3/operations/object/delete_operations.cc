@@ -1,5 +1,5 @@
 #include "s3/abandonment/keep_alive.h"
-#include "s3/authorization/access_control.h"
+#include "s3/authorization/authorizer.h"
 #include "s3/operations/object/object_operations.h"
 #include "s3/reporting/cancellation_guard.h"
 #include "s3/request/write_conditions.h"
@@ -152,8 +152,10 @@ OperationTask delete_objects(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(batch);
   for (Deletion& deletion : batch->deletions) {
     if (!deletion.status) continue;
-    deletion.status = evaluate_access(context.key_scope,
-                                      {kDeleteObjectAction, context.request.bucket, deletion.key});
+    deletion.status = context.access.authorize({.action = kDeleteObjectAction,
+                                                .bucket = context.request.bucket,
+                                                .key = deletion.key,
+                                                .version_id = deletion.version_id});
   }
   // Any later error fails the whole batch, so the response to a success is already known.
   HttpResponse response = make_batch_response(*batch);

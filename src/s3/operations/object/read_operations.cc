@@ -1,3 +1,4 @@
+#include "s3/authorization/authorizer.h"
 #include "s3/operations/multipart/multipart_request.h"
 #include "s3/operations/object/object_operations.h"
 #include "s3/request/object_metadata.h"
@@ -139,6 +140,8 @@ OperationTask get_object(OperationContext& context) {
     Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
         context.get_object_key(), range, select_cache_policy(context.request, ""));
     if (!reader) co_return convert_read_error(reader.error(), context.request.key);
+    DODECA_CO_RETURN_IF_ERROR(
+        context.access.authorize_object((*reader)->get_record().version->attributes));
     S3Result<HttpResponse> response =
         describe_object(context.request, (*reader)->get_record(), *selection);
     if (!response || response->content_length == 0) co_return response;

@@ -1,5 +1,6 @@
 #include "s3/operations/tagging/tagging_operations.h"
 
+#include "s3/authorization/authorizer.h"
 #include "s3/request/object_metadata.h"
 #include "s3/request/tag_set.h"
 
@@ -7,6 +8,7 @@ namespace dodeca::s3 {
 namespace {
 
 OperationTask replace_tags(OperationContext& context, std::string tags, int http_status) {
+  context.access.set_request_tags(tags);
   S3Result<WriteRecord> record = co_await read_record(context);
   DODECA_CO_RETURN_IF_ERROR(record);
   DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());

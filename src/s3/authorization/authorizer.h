@@ -1,0 +1,54 @@
+#pragma once
+
+#include "s3/authorization/request_conditions.h"
+#include "s3/routing/route.h"
+
+namespace dodeca::s3 {
+
+// Decides every access of one request, from the scope of its key, the policies and the ACLs. An
+// access needs an allowance and no denial. It uses the local map, and never waits.
+class Authorizer {
+ public:
+  Authorizer(Backend& backend, RequestFacts facts) : backend_(backend), facts_(std::move(facts)) {}
+
+  const Principal& get_principal() const { return facts_.principal; }
+
+  // Decides on the resources that the header names. If that depends on an existing object, it
+  // succeeds, and the operation must call authorize_object before it has an effect. A null `route`
+  // stands for an operation that is not implemented, whose error only a key with access gets.
+  S3Status authorize_route(const Route* route);
+  // For the object that the operation has read: that of the request, or its copy source.
+  S3Status authorize_object(const ObjectAttributes& attributes);
+  // For the tags in the body. Call it before authorize_object. `tags` must outlive that call.
+  void set_request_tags(std::string_view tags) { facts_.tags = tags; }
+  // For an ACL in the body, which must not evade a denial of the same one in x-amz-acl.
+  S3Status set_request_acl(std::string acl);
+  // Returns AccessDenied if `result` would reveal something about an object that the principal may
+  // not read, or that a key does not exist which it may not list.
+  S3Status authorize_result(const S3Result<HttpResponse>& result) const;
+
+  // For a further action or resource of the operation.
+  S3Status authorize(const AccessRequest& access) const { return authorize(access, {}); }
+
+ private:
+  S3Status authorize(const AccessRequest& access, ObjectFacts object) const;
+  S3Status authorize_implied_actions(const AccessRequest& access) const;
+  S3Status begin_object_access(const AccessRequest& access);
+  S3Result<Match> evaluate_access(const AccessRequest& access, ObjectFacts object) const;
+  S3Result<Match> evaluate_acls(const AccessRequest& access, ObjectFacts object) const;
+  bool may_report_absence(const AccessRequest& access) const;
+  S3Failure make_denial(const AccessRequest& access) const;
+
+  Backend& backend_;
+  RequestFacts facts_;
+  const Route* route_ = nullptr;
+  std::unique_ptr<Resource> copy_source_;
+  std::optional<AccessRequest> object_access_;  // The subject of authorize_object.
+  bool is_object_undecided_ = false;
+};
+
+// Decides an action on `resource`, an ARN. `resource_verdict` is that of the resource's own policy.
+Match evaluate_principal(const Principal& principal, const PolicyRequest& request,
+                         Verdict resource_verdict);
+
+}  // namespace dodeca::s3

@@ -1,0 +1,117 @@
+#include "s3/authorization/request_conditions.h"
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "http/dates.h"
+#include "s3/authentication/signature.h"
+
+namespace dodeca::s3 {
+namespace {
+
+// As in AWS, the name of a tag in a condition key matches in either case.
+ConditionValues select_tags(const std::vector<QueryParameter>& tags, const ConditionKey& key) {
+  ConditionValues values;
+  for (const auto& [name, value] : tags) {
+    if (key.id == ConditionKeyId::kRequestTagKeys) {
+      values.push_back(name);
+    } else if (is_equal_ignoring_case(name, key.name)) {
+      values.push_back(value);
+    }
+  }
+  return values;
+}
+
+// The operations accept some values in either case, which must not evade a denial.
+std::optional<std::string> find_normalized_header(const S3Request& request, std::string_view name) {
+  const std::optional<std::string_view> value = request.find_header(name);
+  if (!value) return std::nullopt;
+  if (name == kAclHeader) return convert_to_lowercase(*value);
+  if (name == "x-amz-storage-class") return boost::to_upper_copy(std::string(*value));
+  return std::string(*value);
+}
+
+// Another encoding of the same source must not evade a denial either.
+std::optional<std::string> find_copy_source(const S3Request& request) {
+  const S3Result<Resource> source = parse_copy_source(request);
+  if (!source) return std::nullopt;
+  return source->path.substr(1);
+}
+
+std::string_view get_principal_type(const Principal& principal) {
+  if (principal.is_anonymous()) return "Anonymous";
+  if (principal.is_root()) return "Account";
+  return get_user_name(principal.name).empty() ? "AssumedRole" : "User";
+}
+
+// A form has its signature in query_headers.
+std::string_view get_authentication_type(const S3Request& request) {
+  if (request.http.find_header("authorization")) return "REST-HEADER";
+  return request.is_presigned() ? "REST-QUERY-STRING" : "POST";
+}
+
+bool has_signature_version4(const S3Request& request) {
+  return request.http.find_header("authorization") ||
+         (!request.query_signature_v2 && request.find_header("x-amz-credential"));
+}
+
+}  // namespace
+
+std::optional<ConditionValues> RequestConditions::find_values(const ConditionKey& key) const {
+  if (key.id == ConditionKeyId::kExistingTag) {
+    if (object_.is_unread) return std::nullopt;
+    return object_.metadata == nullptr ? ConditionValues()
+                                       : select_tags(get_tags(*object_.metadata), key);
+  }
+  if (key.id == ConditionKeyId::kRequestTag || key.id == ConditionKeyId::kRequestTagKeys) {
+    if (!facts_.tags) return std::nullopt;
+    return select_tags(parse_query(*facts_.tags).value_or(std::vector<QueryParameter>()), key);
+  }
+  std::optional<std::string> value = find_single_value(key);
+  return value ? ConditionValues{std::move(*value)} : ConditionValues();
+}
+
+std::optional<std::string> RequestConditions::find_single_value(const ConditionKey& key) const {
+  using enum ConditionKeyId;
+  using Value = std::optional<std::string>;
+  const S3Request& request = facts_.request;
+  const Principal& principal = facts_.principal;
+  const auto select_if_signed = [&](std::string_view text) {
+    return principal.is_anonymous() || text.empty() ? Value() : Value(text);
+  };
+  switch (key.id) {
+    case kAuthType:
+      return select_if_signed(get_authentication_type(request));
+    case kCopySource:
+      return find_copy_source(request);
+    case kCurrentTime:
+      return std::to_string(truncate_to_seconds(facts_.time).time_since_epoch().count());
+    case kHeader:
+      if (facts_.body_acl && key.name == kAclHeader) return facts_.body_acl;
+      return find_normalized_header(request, key.name);
+    case kListingParameter:
+      if (!access_.is_listing) return std::nullopt;
+      return Value(key.name == "prefix" ? access_.key : request.find_parameter(key.name));
+    case kPrincipalAccount:
+      return std::string(principal.is_anonymous() ? "anonymous" : kAccountId);
+    case kPrincipalArn:
+      return select_if_signed(make_iam_arn(principal.name));
+    case kPrincipalType:
+      return std::string(get_principal_type(principal));
+    case kSecureTransport:
+      return facts_.origin.is_encrypted ? "true" : "false";
+    case kSignatureVersion:
+      return select_if_signed(has_signature_version4(request) ? kSignatureAlgorithm : "AWS");
+    case kSourceIp:
+      return format_ip_address(facts_.origin.address);
+    case kStsParameter:
+      return request.bucket.empty() ? Value(request.find_parameter(key.name)) : std::nullopt;
+    case kUserName:
+      return select_if_signed(get_user_name(principal.name));
+    case kVersionId:
+      return Value(access_.version_id);
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace dodeca::s3

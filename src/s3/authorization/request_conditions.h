@@ -1,0 +1,42 @@
+#pragma once
+
+#include "s3/authorization/access_request.h"
+#include "s3/authorization/principal.h"
+#include "s3/request/object_metadata.h"
+
+namespace dodeca::s3 {
+
+// What holds for all the decisions on one HTTP request.
+struct RequestFacts {
+  const S3Request& request;
+  Principal principal;
+  RequestOrigin origin;
+  WallTime time;
+  // The tags that it sets, in the form of x-amz-tagging. Absent while they are in an unread body.
+  std::optional<std::string_view> tags = "";
+  std::optional<std::string> body_acl;  // Stands for x-amz-acl.
+};
+
+// The existing object of a decision.
+struct ObjectFacts {
+  bool is_unread = false;
+  const Metadata* metadata = nullptr;  // Null if there is none, or if it is unread.
+};
+
+// The values of the condition keys for one decision. It refers to its arguments.
+class RequestConditions final : public ConditionSource {
+ public:
+  RequestConditions(const RequestFacts& facts, const AccessRequest& access, ObjectFacts object)
+      : facts_(facts), access_(access), object_(object) {}
+
+  std::optional<ConditionValues> find_values(const ConditionKey& key) const override;
+
+ private:
+  std::optional<std::string> find_single_value(const ConditionKey& key) const;
+
+  const RequestFacts& facts_;
+  const AccessRequest& access_;
+  ObjectFacts object_;
+};
+
+}  // namespace dodeca::s3

@@ -1,0 +1,85 @@
+#include "s3/policy/pattern.h"
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "http/text.h"
+
+namespace dodeca::s3 {
+namespace {
+
+constexpr char kAnyText = '\xff';
+constexpr char kAnyCharacter = '\xfe';
+constexpr char kUserName = '\xfd';
+
+void remove_first_character(std::string_view& text) {
+  do {
+    text.remove_prefix(1);
+  } while (!text.empty() && (text.front() & 0xc0) == 0x80);
+}
+
+// After a mismatch, it suffices that the last kAnyText takes one more character.
+bool match_symbols(std::string_view symbols, std::string_view text) {
+  std::optional<std::string_view> retry_symbols;
+  std::string_view retry_text;
+  while (!text.empty()) {
+    if (symbols.starts_with(kAnyText)) {
+      symbols.remove_prefix(1);
+      if (symbols.empty()) return true;
+      retry_symbols = symbols;
+      retry_text = text;
+    } else if (symbols.starts_with(kAnyCharacter)) {
+      symbols.remove_prefix(1);
+      remove_first_character(text);
+    } else if (symbols.starts_with(text.front())) {
+      symbols.remove_prefix(1);
+      text.remove_prefix(1);
+    } else if (retry_symbols) {
+      remove_first_character(retry_text);
+      symbols = *retry_symbols;
+      text = retry_text;
+    } else {
+      return false;
+    }
+  }
+  return symbols.find_first_not_of(kAnyText) == symbols.npos;
+}
+
+}  // namespace
+
+Result<Pattern> Pattern::parse(std::string_view text, PatternSyntax syntax) {
+  Pattern pattern;
+  while (!text.empty()) {
+    if (syntax.has_variables && consume_prefix(text, "${")) {
+      const bool is_closed = text.find('}') != text.npos;
+      const std::string_view name = take_token(text, '}');
+      if (is_closed && is_equal_ignoring_case(name, "aws:username")) {
+        pattern.symbols_ += kUserName;
+      } else if (is_closed && (name == "*" || name == "?" || name == "$")) {
+        pattern.symbols_ += name;
+      } else {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "variable={} is not supported; the only one is ${{aws:username}}", name);
+      }
+      continue;
+    }
+    char symbol = text.front();
+    text.remove_prefix(1);
+    if (syntax.has_wildcards && symbol == '*') symbol = kAnyText;
+    if (syntax.has_wildcards && symbol == '?') symbol = kAnyCharacter;
+    pattern.symbols_ += symbol;
+  }
+  return pattern;
+}
+
+bool Pattern::matches(std::string_view text, std::string_view user_name) const {
+  if (symbols_.find(kUserName) == symbols_.npos) return match_symbols(symbols_, text);
+  return !user_name.empty() &&
+         match_symbols(boost::replace_all_copy(symbols_, std::string(1, kUserName), user_name),
+                       text);
+}
+
+bool Pattern::is_literal() const {
+  return symbols_.find_first_of({kAnyText, kAnyCharacter, kUserName}) == symbols_.npos;
+}
+
+}  // namespace dodeca::s3

@@ -1,0 +1,61 @@
+#include "s3/policy/policy.h"
+
+#include <algorithm>
+
+#include "http/text.h"
+
+namespace dodeca::s3 {
+namespace {
+
+template <class Entry, class Predicate>
+bool matches_element(const PolicyElement<Entry>& element, const Predicate& predicate) {
+  return std::ranges::any_of(element.entries, predicate) != element.is_negated;
+}
+
+// As in AWS, a denial for the account covers its users, and an allowance does not.
+bool matches_principal(const Statement& statement, std::string_view principal) {
+  const bool covers_users = statement.is_denial && !statement.principals.is_negated;
+  return matches_element(statement.principals, [&](const std::string& name) {
+    return name == "*" || name == principal ||
+           (name == kRootPrincipal && covers_users && !principal.empty());
+  });
+}
+
+Match match_statement(const Statement& statement, const PolicyRequest& request,
+                      std::string_view lowercase_action) {
+  const auto matches_action = [&](const Pattern& name) { return name.matches(lowercase_action); };
+  if (!matches_principal(statement, request.principal) ||
+      !matches_element(statement.actions, matches_action)) {
+    return Match::kNo;
+  }
+  const std::string_view user_name = get_user_name(request.principal);
+  const auto matches_resource = [&](const Pattern& arn) {
+    return arn.matches(*request.resource, user_name);
+  };
+  Match match = request.resource
+                    ? make_match(matches_element(statement.resources, matches_resource))
+                    : Match::kUnknown;
+  for (const Condition& condition : statement.conditions) {
+    if (match == Match::kNo) break;
+    match = std::min(match, condition.evaluate(request.conditions, user_name));
+  }
+  return match;
+}
+
+}  // namespace
+
+Verdict evaluate_policy(const Policy& policy, const PolicyRequest& request) {
+  const std::string action = convert_to_lowercase(request.action);
+  Verdict verdict;
+  for (const Statement& statement : policy.statements) {
+    Match& match = statement.is_denial ? verdict.denial : verdict.allowance;
+    if (match != Match::kYes) match = std::max(match, match_statement(statement, request, action));
+  }
+  return verdict;
+}
+
+std::string_view get_user_name(std::string_view principal) {
+  return consume_prefix(principal, "user/") ? principal : std::string_view();
+}
+
+}  // namespace dodeca::s3
