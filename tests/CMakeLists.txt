@@ -23,6 +23,10 @@ function(add_test_directory name directory)
   endif()
 endfunction()
 
+# A unit test takes longer to optimize than to run. The simulations do not.
+file(GLOB_RECURSE unit_test_sources CONFIGURE_DEPENDS unit/*_test.cc)
+set_source_files_properties(${unit_test_sources} PROPERTIES COMPILE_OPTIONS -O0)
+
 foreach(module common runtime rpc codec record map bucket raft store cluster object node monitor s3 cli)
   add_test_directory(${module}_test unit/${module} dodeca_${module})
 endforeach()
