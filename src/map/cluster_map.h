@@ -225,6 +225,24 @@ struct Bucket {
   bool operator==(const Bucket&) const = default;
 };
 
+// The retention that each new version gets unless its request names one.
+struct DefaultRetention {
+  RetentionMode mode = RetentionMode::kNone;
+  std::uint32_t period = 0;
+  bool is_in_years = false;  // Otherwise `period` counts days.
+
+  bool operator==(const DefaultRetention&) const = default;
+};
+
+// Of a bucket whose versioning is enabled or suspended. Each change fences every group.
+struct BucketVersioning {
+  bool is_enabled = false;
+  bool has_object_lock = false;  // Requires is_enabled, and never ends.
+  DefaultRetention default_retention;
+
+  bool operator==(const BucketVersioning&) const = default;
+};
+
 // What an access key may do.
 struct KeyScope {
   bool is_read_only = false;
@@ -274,8 +292,14 @@ struct ClusterMap {
   std::map<std::string, AccessKey> access_keys;  // By access key id.
   // The latest deleted buckets, with the epochs that deleted them. Nodes drop their records.
   std::map<BucketId, Epoch> deleted_buckets;
-  std::map<std::string, Identity> identities;  // By "user/NAME" or "role/NAME".
+  std::map<std::string, Identity> identities;              // By "user/NAME" or "role/NAME".
+  std::map<BucketId, BucketVersioning> versioned_buckets;  // From kFeatureVersion4.
 
+  // Returns null if the bucket has never had versioning.
+  const BucketVersioning* find_versioning(BucketId bucket) const {
+    const auto entry = versioned_buckets.find(bucket);
+    return entry != versioned_buckets.end() ? &entry->second : nullptr;
+  }
   // Requires: `id` exists in this map.
   const NodeInfo& get_node(NodeId id) const { return nodes.at(to_integer(id)); }
   NodeInfo& get_node(NodeId id) { return nodes.at(to_integer(id)); }

@@ -116,6 +116,8 @@ MapDelta compute_map_delta(const ClusterMap& previous, const ClusterMap& next) {
                  .access_keys = find_changed_entries(previous.access_keys, next.access_keys)};
   delta.deleted_buckets = find_changed_entries(previous.deleted_buckets, next.deleted_buckets);
   delta.identities = find_changed_entries(previous.identities, next.identities);
+  delta.versioned_buckets =
+      find_changed_entries(previous.versioned_buckets, next.versioned_buckets);
   if (previous.header != next.header) delta.header = next.header;
   if (previous.barrier != next.barrier) delta.barrier.emplace(next.barrier);
   return delta;
@@ -143,6 +145,7 @@ Status apply_map_delta(ClusterMap& map, MapDelta delta) {
   apply_entries(map.buckets, delta.buckets);
   apply_entries(map.access_keys, delta.access_keys);
   apply_entries(map.deleted_buckets, delta.deleted_buckets);
+  apply_entries(map.versioned_buckets, delta.versioned_buckets);
   apply_entries(map.identities, delta.identities);
   return {};
 }

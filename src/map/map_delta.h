@@ -31,6 +31,7 @@ struct MapDelta {
   std::map<std::string, std::optional<AccessKey>> access_keys;
   std::map<BucketId, std::optional<Epoch>> deleted_buckets;
   std::map<std::string, std::optional<Identity>> identities;
+  std::map<BucketId, std::optional<BucketVersioning>> versioned_buckets;
 };
 
 // Requires: `next` has the following epoch, and at least the nodes and groups of `previous`.

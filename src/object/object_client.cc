@@ -35,10 +35,12 @@ class QuorumClient final : public ObjectClient {
     return make_write(std::move(key), std::move(condition), requester);
   }
 
-  Task<Status> delete_object(ObjectKey key, WriteCondition condition,
-                             Requester* requester) override {
+  Task<Status> delete_object(ObjectKey key, WriteCondition condition, Requester* requester,
+                             Version* written_version) override {
     const auto write = make_write(std::move(key), std::move(condition), requester);
-    co_return co_await write->commit_tombstone();
+    DODECA_CO_RETURN_IF_ERROR(co_await write->commit_tombstone());
+    if (written_version != nullptr) *written_version = write->get_version();
+    co_return Status{};
   }
 
   Task<Result<WriteRecord>> get_record(ObjectKey key, CachePolicy policy) override {
@@ -89,7 +91,8 @@ class QuorumClient final : public ObjectClient {
 
   Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                           ObjectAttributes attributes, WriteCondition condition,
-                          Requester* requester, std::vector<PartVersion> parts) override {
+                          Requester* requester, std::vector<PartVersion> parts,
+                          Version* written_version) override {
     std::unique_ptr<WriteCommand> command;
     if (attributes.upload_id) {
       command = std::make_unique<CompletionCommand>(*attributes.upload_id, std::move(parts),
@@ -98,7 +101,9 @@ class QuorumClient final : public ObjectClient {
       command = std::make_unique<ConditionalWriteCommand>(std::move(condition));
     }
     OrderedWrite write(context_, finisher_, std::move(key), std::move(command), requester);
-    co_return co_await write.commit_links(std::move(blobs), std::move(attributes));
+    DODECA_CO_RETURN_IF_ERROR(co_await write.commit_links(std::move(blobs), std::move(attributes)));
+    if (written_version != nullptr) *written_version = write.get_version();
+    co_return Status{};
   }
 
   Task<Status> decide_abort(ObjectKey upload_key, Requester* requester) override {

@@ -45,8 +45,9 @@ class ObjectWriter {
   virtual Task<Status> append(Buffer data) = 0;
   // Saves the object. After an error, the write may still take effect, whole.
   virtual Task<Status> commit(ObjectAttributes attributes) = 0;
-  // After a commit, the date of the version.
-  virtual WallTime get_modification_time() const = 0;
+  // After a commit, the version with its date and its id.
+  virtual const Version& get_version() const = 0;
+  WallTime get_modification_time() const { return get_version().attributes.modification_time; }
 };
 
 // The read-ahead of a reader, and the batch that it has returned last.
@@ -102,10 +103,13 @@ class ObjectClient {
 
   virtual std::unique_ptr<ObjectWriter> begin_write(ObjectKey key, WriteCondition condition = {},
                                                     Requester* requester = nullptr) = 0;
+  // In a versioned bucket, it writes a delete marker. `written_version` may be null.
   virtual Task<Status> delete_object(ObjectKey key, WriteCondition condition = {},
-                                     Requester* requester = nullptr) = 0;
+                                     Requester* requester = nullptr,
+                                     Version* written_version = nullptr) = 0;
 
-  // Returns the latest version, or kNotFound if the key is absent or deleted.
+  // Returns the latest version, or kNotFound if the key is absent or deleted. For a kVersion key,
+  // the result may be a delete marker, and may have the kObject key.
   virtual Task<Result<WriteRecord>> get_record(ObjectKey key,
                                                CachePolicy policy = CachePolicy::kValidate) = 0;
   // Returns the latest version, which may be a tombstone, or nothing if the key has none.
@@ -135,7 +139,8 @@ class ObjectClient {
   virtual Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                                   ObjectAttributes attributes, WriteCondition condition = {},
                                   Requester* requester = nullptr,
-                                  std::vector<PartVersion> parts = {}) = 0;
+                                  std::vector<PartVersion> parts = {},
+                                  Version* written_version = nullptr) = 0;
   // Closes the open upload, so that no call of link_blobs for it succeeds.
   virtual Task<Status> decide_abort(ObjectKey upload_key, Requester* requester) = 0;
   // If a call of link_blobs for the upload has been decided, saves its object and closes it.

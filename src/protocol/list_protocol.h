@@ -17,6 +17,7 @@ struct ListedVersion {
   std::uint64_t size = 0;
   std::string etag;
   WallTime modification_time;
+  Boxed<VersionExtension> extension;
 };
 
 struct ListResponse {
@@ -41,7 +42,7 @@ struct ListRequest {
   std::string delimiter;
   std::string first_name;               // Inclusive.
   std::uint32_t max_version_count = 0;  // In [1, kMaxListedVersionCount].
-  KeyKind kind = KeyKind::kObject;      // kObject or kUpload. All names are index names.
+  KeyKind kind = KeyKind::kObject;      // Or kUpload or kVersion. All names are index names.
 };
 
 // Returns `name` up to and including the first `delimiter` after `prefix`, if it has one.

@@ -102,6 +102,10 @@ enum class MethodId : std::uint16_t {
   // Reachability of the nodes, from kFeatureVersion4.
   kReportReachability = 210,
 
+  // Versioning and object lock, from kFeatureVersion4.
+  kSetBucketVersioning = 230,
+  kGetWallTime = 231,
+
   // Users and usage, from kFeatureVersion4.
   kChangeIdentity = 240,
   kCountBucketUsage = 241,

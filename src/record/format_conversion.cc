@@ -13,8 +13,12 @@ constexpr UploadId kAcceptanceUploadId{{0, 2}, 0};
 }  // namespace
 
 ObjectKey ObjectKey::pack_fields() const {
-  return {bucket, name, KeyKind::kUpload,
-          kind == KeyKind::kPromise ? kPromiseUploadId : kAcceptanceUploadId};
+  return {bucket,
+          name,
+          KeyKind::kUpload,
+          kind == KeyKind::kPromise ? kPromiseUploadId : kAcceptanceUploadId,
+          0,
+          version_id};
 }
 
 void ObjectKey::unpack_fields() {

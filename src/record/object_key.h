@@ -12,7 +12,7 @@ enum class KeyKind : std::uint8_t {
   kUpload,
   kPart,
   kVersion,  // One version in the history of a name.
-  // The two Paxos registers that order the conditional writes of a name.
+  // The two Paxos registers that order the conditional writes of a name or of one version.
   kPromise,
   kAcceptance,
 };
@@ -26,8 +26,8 @@ struct UploadId {
   auto operator<=>(const UploadId&) const = default;
 };
 
-// Identifies a version in a versioned bucket by its first tag, and so orders the history. Unlike
-// the tag and the record's id, it stays the same in revisions and copies.
+// Identifies a version in a versioned bucket, and orders the history. Unlike the tag and the
+// record's id, it stays the same in revisions and copies. See record/version_history.h.
 struct VersionId {
   Epoch epoch = 0;
   std::uint64_t counter = 0;
@@ -35,6 +35,9 @@ struct VersionId {
 
   auto operator<=>(const VersionId&) const = default;
 };
+
+// Names the null version in a key. As a position, it is above every history.
+inline constexpr VersionId kNullVersionId{UINT64_MAX, UINT64_MAX, {UINT64_MAX, UINT64_MAX}};
 
 inline constexpr std::uint32_t kMaxPartNumber = 10'000;
 
@@ -45,7 +48,7 @@ struct ObjectKey {
   KeyKind kind = KeyKind::kObject;
   UploadId upload_id;             // Only for kUpload and kPart.
   std::uint32_t part_number = 0;  // In [1, kMaxPartNumber] for kPart, and otherwise zero.
-  Boxed<VersionId> version_id;    // Only for kVersion. Zero names the null version.
+  Boxed<VersionId> version_id;    // Only for kVersion, and for the registers of such a key.
 
   bool is_register() const { return kind == KeyKind::kPromise || kind == KeyKind::kAcceptance; }
   auto operator<=>(const ObjectKey&) const = default;

@@ -7,14 +7,17 @@ namespace dodeca {
 namespace {
 
 const char* find_unsupported_field(const WriteRecord& record) {
-  if (record.key.kind == KeyKind::kVersion) return "key.version_id";
   for (const BlobReference& blob : record.blobs) {
     if (!is_known_layout(blob.layout)) return "blob.layout";
     if (blob.placement_hash) return "blob.placement_hash";
   }
   if (!record.version) return nullptr;
   if (record.version->kind > WriteKind::kWithdrawal) return "version.kind";
-  return record.version->extension.is_default() ? nullptr : "version.extension";
+  const VersionExtension& extension = *record.version->extension;
+  if (extension.encryption != Encryption()) return "version.extension.encryption";
+  if (extension.replication_state != ReplicationState::kNone)
+    return "version.extension.replication_state";
+  return extension.history_id == VersionId() ? "version.extension.history_id" : nullptr;
 }
 
 }  // namespace

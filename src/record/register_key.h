@@ -9,8 +9,9 @@ enum class Register : std::uint8_t { kPromise, kAcceptance };
 // A register is the highest tombstone of its key. So no listing shows it, and reconciliation and
 // checkpoints treat it like any other record.
 inline ObjectKey make_register_key(const ObjectKey& key, Register name) {
-  return {key.bucket, key.name,
-          name == Register::kPromise ? KeyKind::kPromise : KeyKind::kAcceptance};
+  return {
+      key.bucket, key.name, name == Register::kPromise ? KeyKind::kPromise : KeyKind::kAcceptance,
+      {},         0,        key.version_id};
 }
 
 }  // namespace dodeca

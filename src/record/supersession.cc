@@ -19,7 +19,7 @@ std::span<const KeyVersion> find_superseded_versions(const WriteRecord& record,
 
 bool is_obsolete_stage(const WriteRecord& stage, const WriteRecord& superseded,
                        const Tag& successor) {
-  if (stage.version || stage.blobs != superseded.blobs) return false;
+  if (stage.version || stage.key != superseded.key || stage.blobs != superseded.blobs) return false;
   const Version& version = *superseded.version;
   if (!has_same_content(version.tag, successor) && has_origin(stage, version.tag.write_id))
     return true;

@@ -19,18 +19,7 @@ enum class WriteKind : std::uint8_t {
   kCopy,              // Repeats a version under a higher tag.
   kGuard,             // The tombstone that is the base of a conditional write of an absent key.
   kWithdrawal,        // The tombstone with the lowest tag, which releases the links of a stage.
-};
-
-// Apart from the dates, these are chosen by the S3 layer and opaque to the layers below it.
-struct ObjectAttributes {
-  std::string etag;
-  WallTime modification_time;
-  std::map<std::string, std::string> metadata;
-  std::optional<UploadId> upload_id;  // Set by the completion of a multipart upload.
-  // The latest date of a version that this one replaces; see version_date.h. Clients never see it.
-  WallTime superseded_date;
-
-  bool operator==(const ObjectAttributes&) const = default;
+  kReencoding,        // Has the content and the attributes of its base, in other blobs.
 };
 
 enum class RetentionMode : std::uint8_t { kNone, kGovernance, kCompliance };
@@ -40,6 +29,27 @@ struct Retention {
   WallTime retain_until;
 
   bool operator==(const Retention&) const = default;
+};
+
+// What keeps a version from being deleted.
+struct ObjectLock {
+  Retention retention;
+  std::optional<bool> has_legal_hold;  // Empty if no client has set or released one.
+
+  bool operator==(const ObjectLock&) const = default;
+};
+
+// Apart from the dates and the lock, these are chosen by the S3 layer and opaque to those below it.
+struct ObjectAttributes {
+  std::string etag;
+  WallTime modification_time;
+  std::map<std::string, std::string> metadata;
+  std::optional<UploadId> upload_id;  // Set by the completion of a multipart upload.
+  // The latest date of a version that this one replaces; see version_date.h. Clients never see it.
+  WallTime superseded_date;
+  Boxed<ObjectLock> lock;
+
+  bool operator==(const ObjectAttributes&) const = default;
 };
 
 enum class EncryptionMode : std::uint8_t { kNone, kClusterKey, kCustomerKey };
@@ -55,12 +65,13 @@ struct Encryption {
 
 enum class ReplicationState : std::uint8_t { kNone, kPending, kCompleted, kFailed, kReplica };
 
-// What a version has only with a feature of its bucket. See check_record_support.
+// What a version has only with a feature of its bucket. See record/version_history.h.
 struct VersionExtension {
-  std::optional<VersionId> version_id;  // Empty for the null version.
-  bool is_delete_marker = false;        // Unlike a tombstone, no checkpoint collects it.
-  Retention retention;
-  bool has_legal_hold = false;
+  // The position in the history of the name, and unless is_null_version, the version's id.
+  std::optional<VersionId> history_id;
+  bool is_null_version = false;
+  bool is_delete_marker = false;  // Unlike a tombstone, no checkpoint collects it.
+  bool is_link = false;  // A head that repeats a version, or is a tombstone if none is left.
   Encryption encryption;
   ReplicationState replication_state = ReplicationState::kNone;
 

@@ -90,6 +90,7 @@ struct VersionSummary {
   std::uint64_t size = 0;
   std::string etag;
   WallTime modification_time;
+  Boxed<VersionExtension> extension;
 
   bool operator==(const VersionSummary&) const = default;
 };
@@ -132,10 +133,10 @@ class RecordStore {
   // Stores `blocks` for the blob record.id, links the record's blobs, and advances the stored state
   // of the write to that of `record` if that is higher. The superseded_date of the key's highest
   // version rises to cover `record` or the stored versions. A saved version removes the lower
-  // versions of its key, and a write whose version is lower than a saved one is removed instead of
-  // stored. A saved tombstone of an upload does the same to every write of its parts, though beyond
-  // 128 of them, in steps after the call. A blob is freed with its last link. Requires: the blocks
-  // passed verify_block.
+  // versions of its key, unless their kVersion keys keep them (record/version_history.h), and a
+  // write whose version is lower than a saved one is removed instead of stored. A saved tombstone
+  // of an upload does the same to every write of its parts, though beyond 128 of them, in steps
+  // after the call. A blob is freed with its last link. Requires: the blocks passed verify_block.
   virtual Task<Result<PutWriteResult>> put_write(ShardId shard, WriteRecord record,
                                                  std::vector<Block> blocks,
                                                  WriteOptions options) = 0;

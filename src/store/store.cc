@@ -71,7 +71,8 @@ VersionSummary summarize_version(const WriteRecord& record) {
           version.is_tombstone,
           record.get_object_size(),
           version.attributes.etag,
-          version.attributes.modification_time};
+          version.attributes.modification_time,
+          version.extension};
 }
 
 std::uint64_t get_reserve_file_size(std::uint64_t capacity_bytes) {

@@ -46,7 +46,7 @@ class RecordGenerator {
     if (!is_unusual()) return key;
     key.kind = KeyKind::kVersion;
     key.version_id = draw_version_id();
-    return key;
+    return is_unusual() ? make_register_key(key, Register(random_.draw_below(2))) : key;
   }
 
   Version draw_version(const WriteId& id) {
@@ -60,6 +60,9 @@ class RecordGenerator {
     if (is_unusual()) attributes.metadata = {{"content-type", random_.draw_bytes(5)}};
     if (is_unusual()) attributes.upload_id = {draw_id(), draw_number()};
     if (is_unusual()) attributes.superseded_date = draw_time();
+    if (is_unusual())
+      attributes.lock =
+          ObjectLock{{RetentionMode(random_.draw_below(3)), draw_time()}, is_unusual()};
     if (is_unusual()) version.extension = draw_extension();
     return version;
   }
@@ -67,7 +70,7 @@ class RecordGenerator {
   VersionExtension draw_extension() {
     return {is_unusual() ? std::optional(draw_version_id()) : std::nullopt,
             is_unusual(),
-            {RetentionMode(random_.draw_below(3)), draw_time()},
+            is_unusual(),
             is_unusual(),
             {EncryptionMode(random_.draw_below(3)), draw_number(), random_.draw_bytes(40),
              random_.draw_bytes(16)},

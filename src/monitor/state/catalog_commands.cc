@@ -71,6 +71,7 @@ Status execute_command(CommandContext context, const command::DeleteBucket& comm
   if (step == BucketDeletionStep::kDelete) {
     context.state.bucket_configurations.erase(get_configuration_id(bucket->second));
     map.buckets.erase(bucket);
+    map.versioned_buckets.erase(id);
     record_deleted_bucket(map, id);
   }
   return {};
@@ -78,6 +79,30 @@ Status execute_command(CommandContext context, const command::DeleteBucket& comm
 
 Status execute_command(CommandContext context, const command::SetBucketConfiguration& command) {
   return apply_section_change(command.change, context.map, context.state.bucket_configurations);
+}
+
+Status execute_command(CommandContext context, const command::SetBucketVersioning& command) {
+  ClusterMap& map = context.map;
+  const auto bucket = std::ranges::find(map.buckets, command.bucket,
+                                        [](const auto& entry) { return entry.second.id; });
+  if (bucket == map.buckets.end()) {
+    return make_error(ErrorCode::kNotFound, "bucket_id={} does not exist",
+                      to_integer(command.bucket));
+  }
+  const BucketVersioning* previous = map.find_versioning(command.bucket);
+  BucketVersioning versioning = previous != nullptr ? *previous : BucketVersioning();
+  versioning.is_enabled = command.is_enabled.value_or(versioning.is_enabled);
+  versioning.has_object_lock |= command.object_lock.has_value();
+  versioning.default_retention = command.object_lock.value_or(versioning.default_retention);
+  if (versioning.has_object_lock && !versioning.is_enabled) {
+    return make_error(ErrorCode::kConditionFailed,
+                      "object lock requires that the versioning of bucket={} is and stays enabled",
+                      bucket->first);
+  }
+  if (previous != nullptr && *previous == versioning) return {};
+  map.versioned_buckets[command.bucket] = versioning;
+  map.header.fence_epoch = map.epoch;
+  return {};
 }
 
 Status execute_command(CommandContext context, const command::SetBucketCors& command) {

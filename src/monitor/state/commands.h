@@ -196,6 +196,13 @@ struct SetBucketConfiguration {
   SectionChange change;
 };
 
+// From kFeatureVersion4. See SetBucketVersioningRequest.
+struct SetBucketVersioning {
+  BucketId bucket{};
+  std::optional<bool> is_enabled;
+  std::optional<DefaultRetention> object_lock;
+};
+
 }  // namespace command
 
 using Command =
@@ -210,7 +217,7 @@ using Command =
                  command::SetBucketCors, command::AdvanceEpochAges, command::AnnounceMonitorChange,
                  command::RaiseFeatureVersion, command::RenameRack, command::AcceptLoss,
                  command::AdvanceEarlyHorizon, command::SetReservedMonitor,
-                 command::SetBucketConfiguration>;
+                 command::SetBucketConfiguration, command::SetBucketVersioning>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {

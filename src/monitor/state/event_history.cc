@@ -207,6 +207,10 @@ class EventRecorder {
         compare_bucket_section(value->change.bucket_name, value->change.section_name);
       } else if (const auto* cors = std::get_if<command::SetBucketCors>(&command)) {
         compare_bucket_section(cors->name, CorsSection::kName);
+      } else if (const auto* change = std::get_if<command::SetBucketVersioning>(&command);
+                 change != nullptr && previous_map_.versioned_buckets != map_.versioned_buckets) {
+        add_event(change->object_lock ? "BUCKET_OBJECT_LOCK_CHANGED" : "BUCKET_VERSIONING_CHANGED",
+                  find_bucket_name(map_, change->bucket), "", batch_.origin);
       }
     }
   }

@@ -8,6 +8,7 @@
 #include "map/upgrade_state.h"
 #include "node/reconciliation/record_puller.h"
 #include "record/register_key.h"
+#include "record/version_history.h"
 
 namespace dodeca {
 namespace {
@@ -125,7 +126,10 @@ Task<Result<bool>> RecordPuller::is_absent_write_obsolete(ShardId shard, const S
   // A later write with an earlier tag is a revision, a conditional write or a guard. The source may
   // have missed it, but not an unconditional base. A highest version from after the horizon is kept
   // and supersedes it.
-  const Result<std::optional<Tag>> tag = co_await fetch_highest_tag(source, record.key);
+  // A higher head does not supersede a version.
+  const ObjectKey key =
+      is_unversioned(*record.version) ? record.key : find_version_key(record).value_or(record.key);
+  const Result<std::optional<Tag>> tag = co_await fetch_highest_tag(source, key);
   DODECA_CO_RETURN_IF_ERROR(tag);
   if (*tag) {
     const bool is_superseded =
@@ -133,7 +137,7 @@ Task<Result<bool>> RecordPuller::is_absent_write_obsolete(ShardId shard, const S
     co_return is_superseded && (*tag)->epoch < horizon;
   }
   if (!may_follow_late_creation(record)) co_return true;
-  co_return co_await is_key_collected(shard, source, record.key);
+  co_return co_await is_key_collected(shard, source, key);
 }
 
 // `source` has collected a tombstone of `key`, or else it has missed the creation of `key`.

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/rare_path.h"
+#include "record/version_history.h"
 
 namespace dodeca {
 
@@ -45,8 +46,10 @@ Task<Status> LossTracker::update_lost_version(const WriteRecord& record) {
     co_return {};
   }
   RecordStore& store = context_.store;
+  // A higher head does not replace a version of a history.
+  const ObjectKey key = find_version_key(record).value_or(record.key);
   const Result<KeyState> state =
-      co_await store.run_lookups([&] { return store.find_key_state(shard_.id, record.key); });
+      co_await store.run_lookups([&] { return store.find_key_state(shard_.id, key); });
   DODECA_CO_RETURN_IF_ERROR(state);
   if (skipped_writes_.confirm_version(record.id, context_.runtime.get_time()) &&
       skipped_writes_.set_lost(record.id, record.key, state->highest_tag == record.version->tag)) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "record/index_name.h"
+#include "record/version_history.h"
 
 namespace dodeca {
 namespace {
@@ -115,6 +116,15 @@ Result<GetSuccessorsResponse> RecordService::execute_request(ShardState& shard,
     auto write = find_successor(shard.id, *key);
     DODECA_RETURN_IF_ERROR(write);
     if (!*write) continue;
+    blob_count += (*write)->record.blobs.size();
+    const bool has_history =
+        key->kind == KeyKind::kObject && !is_unversioned(*(*write)->record.version);
+    response.records.push_back(std::move((*write)->record));
+    if (!has_history) continue;
+    // An earlier head may have replaced the null version, and still be its successor.
+    write = find_successor(shard.id, make_version_key(*key, kNullVersionId));
+    DODECA_RETURN_IF_ERROR(write);
+    if (!*write || (*write)->record.id == response.records.back().id) continue;
     blob_count += (*write)->record.blobs.size();
     response.records.push_back(std::move((*write)->record));
   }

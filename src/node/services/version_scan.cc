@@ -40,9 +40,9 @@ Result<ListResponse> scan_index(const ClusterMap& map, const std::vector<GroupId
         !std::ranges::binary_search(response.groups, group)) {
       return true;
     }
-    const ListedVersion& listed = response.versions.emplace_back(
-        ListedVersion{std::move(version.index_name), std::move(version.tag), version.is_tombstone,
-                      version.size, std::move(version.etag), version.modification_time});
+    const ListedVersion& listed = response.versions.emplace_back(ListedVersion{
+        std::move(version.index_name), std::move(version.tag), version.is_tombstone, version.size,
+        std::move(version.etag), version.modification_time, std::move(version.extension)});
     const auto common_prefix = find_common_prefix(get_object_name(request.kind, listed.name),
                                                   request.prefix, request.delimiter);
     if (listed.is_tombstone || !common_prefix) return true;

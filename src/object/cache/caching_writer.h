@@ -14,7 +14,7 @@ class CachingWriter final : public ObjectWriter {
 
   Task<Status> append(Buffer data) override;
   Task<Status> commit(ObjectAttributes attributes) override;
-  WallTime get_modification_time() const override { return write_.get_modification_time(); }
+  const Version& get_version() const override { return write_.get_version(); }
 
  private:
   ObjectCache& cache_;

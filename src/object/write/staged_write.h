@@ -14,7 +14,7 @@ class StagedWrite : public ObjectWriter {
  public:
   Task<Status> append(Buffer data) final;
   Task<Status> commit(ObjectAttributes attributes) final;
-  WallTime get_modification_time() const final { return version_.attributes.modification_time; }
+  const Version& get_version() const final { return version_; }
   // Requires: nothing was appended.
   Task<Status> commit_tombstone();
 

@@ -1,5 +1,7 @@
 #include "store/index/index_queries.h"
 
+#include "store/index/version_keys.h"
+
 namespace dodeca::store {
 namespace {
 
@@ -57,7 +59,7 @@ std::optional<StoredWrite> query_write(IndexTables& tables, GroupId group, const
 }
 
 KeyState query_key_state(IndexTables& tables, GroupId group, const ObjectKey& key) {
-  const ObjectKeyEntry& entry = tables.object_keys.get_value(make_object_key(key, group));
+  const ObjectKeyEntry& entry = get_visible_entry(tables, group, key);
   KeyState state{.has_staged_writes = entry.staged_write_count > 0};
   if (!entry.versions.empty()) state.highest_tag = entry.versions.back().tag;
   return state;
@@ -65,7 +67,7 @@ KeyState query_key_state(IndexTables& tables, GroupId group, const ObjectKey& ke
 
 std::optional<StoredWrite> query_highest_version(IndexTables& tables, GroupId group,
                                                  const ObjectKey& key) {
-  const ObjectKeyEntry& entry = tables.object_keys.get_value(make_object_key(key, group));
+  const ObjectKeyEntry& entry = get_visible_entry(tables, group, key);
   if (entry.versions.empty()) return std::nullopt;
   return query_write(tables, group, entry.versions.back().id);
 }
@@ -199,7 +201,12 @@ void query_version_summaries(IndexTables& tables, const KeyRange& range,
                           return visitor(group, std::move(*summary));
                         const std::optional<StoredWrite> write =
                             query_write(tables, group, entry.versions.back().id);
-                        return write && visitor(group, summarize_version(write->record));
+                        if (!write) return false;
+                        VersionSummary summary = summarize_version(write->record);
+                        summary.index_name = parse_object_key_name(key);
+                        summary.is_tombstone =
+                            is_listed_as_tombstone(entry, *write->record.version);
+                        return visitor(group, std::move(summary));
                       });
 }
 

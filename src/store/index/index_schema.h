@@ -121,6 +121,9 @@ struct ObjectKeyEntry {
   // format version 1, and after the removal of a highest version that has left others.
   bool is_highest_tombstone = false;
   boost::container::small_vector<char, 32> highest_attributes;
+  // Of a kObject key that has had a versioned record. Its unversioned ones are then also entered
+  // under the key of the null version.
+  bool has_history = false;
 
   KeyVersions get_versions() const { return {{versions.data(), versions.size()}, is_lowest_saved}; }
   // Such an entry is stored under the result of toggle_hidden_key, so that listings do not pass it.

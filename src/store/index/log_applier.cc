@@ -6,6 +6,7 @@
 #include "store/index/mutation_reads.h"
 #include "store/index/obsolete_stages.h"
 #include "store/index/upload_parts.h"
+#include "store/index/version_keys.h"
 
 namespace dodeca::store {
 namespace {
@@ -171,8 +172,13 @@ Result<PutWriteResult> LogApplier::apply_write(ShardStatus& shard, const WriteRe
   const std::optional<WriteRecord> raised_record =
       merge_superseded_dates(shard, key, logged_record, stored_record);
   const WriteRecord& record = raised_record ? *raised_record : logged_record;
+  if (record.version && !record.version->extension.is_default()) begin_history(shard, key, record);
+  const ObjectKeyEntry* version_key =
+      key.has_history ? find_version_entry(group, key, record) : nullptr;
   PutWriteResult result{.is_superseded = is_part_of_closed_upload(tables_, group, record.key) ||
-                                         is_superseded(record, key.get_versions())};
+                                         (is_superseded(record, key.get_versions()) &&
+                                          (version_key == nullptr ||
+                                           is_superseded(record, version_key->get_versions())))};
   if (!entry.write && !result.is_superseded) {
     insert_write(shard, key, record, location, extents);
   } else {
@@ -181,15 +187,20 @@ Result<PutWriteResult> LogApplier::apply_write(ShardStatus& shard, const WriteRe
       remove_write(shard, id);
       for (const BlobReference& blob : record.blobs) release_blob_if_unlinked(shard, blob.id);
     } else {
+      // A checkpoint may have collected the head or the removal that had superseded it.
+      if (version_key != nullptr && stored_record->version)
+        register_version(shard, key, *stored_record);
       advance_write(shard, key, *entry.write, summarize_write(*stored_record), record, location);
     }
   }
   update_garbage_epoch(shard, record.key, key, id);
   update_lowest_versions(shard, record.key, key);
+  if (version_key != nullptr)
+    update_lowest_versions(shard, *find_version_key(record), *version_key);
   result.has_pieces = entry.write && entry.write->incomplete_blob_count == 0;
   if (!key.versions.empty()) result.highest_tag = key.versions.back().tag;
-  result.has_other_versions =
-      key.versions.size() > 1 || (!key.versions.empty() && key.versions[0].id != id);
+  result.has_other_versions = record.key.kind == KeyKind::kVersion || key.versions.size() > 1 ||
+                              (!key.versions.empty() && key.versions[0].id != id);
   result.has_staged_writes = key.staged_write_count > 0;
   return result;
 }
@@ -268,12 +279,8 @@ void LogApplier::remove_write(ShardStatus& shard, WriteId id, RemovalOptions opt
   set_part_write_present(tables_, group, record, false);
   ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
   if (record.version) {
-    if (!key.versions.empty() && key.versions.back().id == id) {
-      key.is_highest_tombstone = false;
-      key.highest_attributes.clear();
-    }
-    boost::remove_erase(key.versions, get_key_version(record));
-    if (record.is_saved) key.is_lowest_saved = false;
+    erase_from_version_entry(shard, key, record);
+    erase_version(key, get_key_version(record));
     if (!options.ignores_parts) update_part_garbage_epochs(shard, record);
   } else {
     tables_.decrease_counter(key.staged_write_count, 1, "staged_write_count");
@@ -286,8 +293,29 @@ void LogApplier::remove_write(ShardStatus& shard, WriteId id, RemovalOptions opt
   }
 }
 
+void LogApplier::erase_version(ObjectKeyEntry& key, const KeyVersion& version) {
+  if (key.versions.empty()) return;
+  if (key.versions.back() == version) {
+    key.is_highest_tombstone = false;
+    key.highest_attributes.clear();
+  }
+  if (key.versions.front() == version) key.is_lowest_saved = false;
+  boost::remove_erase(key.versions, version);
+}
+
 void LogApplier::register_version(ShardStatus& shard, ObjectKeyEntry& key,
                                   const WriteRecord& record) {
+  ObjectKeyEntry* version_key =
+      key.has_history ? find_version_entry(shard.id.group, key, record) : nullptr;
+  if (version_key == nullptr)
+    return enter_version(shard, key, record, is_part_of_history(record.key, key));
+  for (ObjectKeyEntry* entry : {version_key, &key}) {
+    if (!is_superseded(record, entry->get_versions())) enter_version(shard, *entry, record, true);
+  }
+}
+
+void LogApplier::enter_version(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record,
+                               bool has_history) {
   const KeyVersion version = get_key_version(record);
   const auto position = std::ranges::lower_bound(key.versions, version);
   if (position == key.versions.end() || *position != version) {
@@ -305,7 +333,11 @@ void LogApplier::register_version(ShardStatus& shard, ObjectKeyEntry& key,
       count_rare_path("saved version removes an obsolete stage");
       remove_write(shard, id);
     }
-    remove_write(shard, lower.id, {.ignores_parts = closes_upload(record)});
+    if (has_history) {
+      drop_history_version(shard, key, lower);
+    } else {
+      remove_write(shard, lower.id, {.ignores_parts = closes_upload(record)});
+    }
   }
   key.is_lowest_saved = true;
 }

@@ -83,6 +83,9 @@ class LogApplier {
   void remove_write(ShardStatus& shard, WriteId id) { remove_write(shard, id, {}); }
   void close_upload(ShardStatus& shard, const UploadId& upload);
   void register_version(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record);
+  // Enters `record` into `key` alone, and drops the versions that it supersedes there.
+  void enter_version(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record,
+                     bool has_history);
   void update_summaries(ShardStatus& shard, const WriteSummary& write, int count_delta);
   void set_incomplete(ShardStatus& shard, const WriteId& id, bool is_incomplete);
   void mark_changed(const ShardStatus& shard);
@@ -97,6 +100,24 @@ class LogApplier {
                             const std::vector<Extent>& extents);
   void release_blob_if_unlinked(ShardStatus& shard, const BlobId& id);
   ExtentList take_extents(ShardStatus& shard, const BlobId& id);
+
+  // log_applier_history.cc
+  // Does nothing unless `record` is the first versioned one of `key`, the entry of its key.
+  void begin_history(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record);
+  // Returns the entry of find_version_key(record), or null if `record` has only the entry `key`.
+  ObjectKeyEntry* find_version_entry(GroupId group, const ObjectKeyEntry& key,
+                                     const WriteRecord& record);
+  // Takes `version` out of `key`, and removes its write unless another entry has it.
+  void drop_history_version(ShardStatus& shard, ObjectKeyEntry& key, KeyVersion version);
+  // Returns the entries that have the committed `record`.
+  boost::container::small_vector<ObjectKeyEntry*, 2> find_entries(GroupId group,
+                                                                  const WriteRecord& record);
+  std::optional<Epoch> find_history_garbage_epoch(GroupId group, const WriteEntry& write);
+  void collect_history_write(ShardStatus& shard, const WriteRecord& record, Epoch horizon);
+  // Takes `record`, whose write is being removed, out of the entry of its version.
+  void erase_from_version_entry(ShardStatus& shard, const ObjectKeyEntry& key,
+                                const WriteRecord& record);
+  static void erase_version(ObjectKeyEntry& key, const KeyVersion& version);
 
   // log_applier_dates.cc
   // Raises the superseded_date of the key's highest version and of `stored_record`, which is the

@@ -3,6 +3,7 @@
 #include "store/index/log_applier.h"
 #include "store/index/mutation_reads.h"
 #include "store/index/upload_parts.h"
+#include "store/index/version_keys.h"
 
 namespace dodeca::store {
 namespace {
@@ -51,6 +52,8 @@ void LogApplier::set_garbage(ShardStatus& shard, KeyPrefix table, Epoch epoch, c
 std::optional<Epoch> LogApplier::find_garbage_epoch(GroupId group, const ObjectKey& key,
                                                     const ObjectKeyEntry& key_entry,
                                                     const WriteId& id, const WriteEntry& write) {
+  if (write.state != WriteState::kStaged && is_part_of_history(key, key_entry))
+    return find_history_garbage_epoch(group, write);
   const std::optional<Epoch> epoch = dodeca::find_garbage_epoch(
       key_entry.get_versions(), id, write.begin_epoch, write.is_tombstone);
   if (key.kind != KeyKind::kPart) return epoch;
@@ -96,8 +99,11 @@ void LogApplier::collect_write(ShardStatus& shard, const WriteId& id, Epoch hori
     remove_write(shard, id);
     return;
   }
-  const ObjectKey key = tables_.decode_record(*write).key;
+  const WriteRecord record = tables_.decode_record(*write);
+  const ObjectKey& key = record.key;
   const ObjectKeyEntry& key_entry = get_key_entry(group, key);
+  if (is_part_of_history(key, key_entry) || !contains_version(key_entry, get_key_version(record)))
+    return collect_history_write(shard, record, horizon);
   for (const KeyVersion& lower :
        std::vector(key_entry.versions.begin(), key_entry.versions.end())) {
     if (lower.id == id) break;

@@ -3,9 +3,20 @@
 #include "record/index_name.h"
 #include "store/index/obsolete_stages.h"
 #include "store/index/upload_parts.h"
+#include "store/index/version_keys.h"
 
 namespace dodeca::store {
 namespace {
+
+void load_version_entry(IndexTables& tables, GroupId group, const WriteRecord& record) {
+  const std::optional<ObjectKey> key = find_version_key(record);
+  if (!key) return;
+  for (const KeyVersion& version :
+       tables.object_keys.get_value(make_object_key(*key, group)).versions) {
+    tables.get_entry(group, version.id);
+    tables.summaries.load_ranges(group, version.id);
+  }
+}
 
 // Loads what the insertion or removal of `record` reads, apart from other writes of its key.
 const ObjectKeyEntry& load_own_rows(IndexTables& tables, GroupId group, const WriteRecord& record) {
@@ -13,7 +24,10 @@ const ObjectKeyEntry& load_own_rows(IndexTables& tables, GroupId group, const Wr
   for (const BlobReference& blob : record.blobs) tables.get_entry(group, blob.id);
   load_obsolete_stages(tables, group, record);
   if (record.key.kind == KeyKind::kPart) is_part_of_closed_upload(tables, group, record.key);
-  return tables.object_keys.get_value(make_object_key(record.key, group));
+  const ObjectKeyEntry& key = tables.object_keys.get_value(make_object_key(record.key, group));
+  if (key.has_history || (record.version && !is_unversioned(*record.version)))
+    load_version_entry(tables, group, record);
+  return key;
 }
 
 void load_stored_write(IndexTables& tables, GroupId group, const WriteId& id) {
@@ -24,13 +38,19 @@ void load_stored_write(IndexTables& tables, GroupId group, const WriteId& id) {
 void load_record(IndexTables& tables, GroupId group, const WriteRecord& record,
                  bool removes_versions) {
   const ObjectKeyEntry& key = load_own_rows(tables, group, record);
+  const bool is_versioned = record.version && !is_unversioned(*record.version);
   for (std::size_t index = 0; index < key.versions.size(); ++index) {
     if (removes_versions) {
+      load_stored_write(tables, group, key.versions[index].id);
+    } else if (index < 2 && (is_versioned || is_part_of_history(record.key, key))) {
       load_stored_write(tables, group, key.versions[index].id);
     } else if (index < 2) {
       tables.get_entry(group, key.versions[index].id);
     }
   }
+  if (is_versioned && !key.has_history)
+    tables.object_keys.get_value(
+        make_object_key(make_version_key(record.key, kNullVersionId), group));
   if (!record.version || key.versions.empty()) return;
   // For LogApplier::merge_superseded_dates.
   const KeyVersion& highest = key.versions.back();

@@ -1,6 +1,7 @@
 #include "store/index/row_format.h"
 
 #include "store/index/index_access.h"
+#include "store/index/version_keys.h"
 #include "store/log/compact_coder.h"
 
 namespace dodeca::store {
@@ -77,7 +78,7 @@ void code_id_entry(Coder& coder, auto& entry, const WriteId& id) {
 
 template <class Coder>
 void code_key_entry(Coder& coder, auto& entry) {
-  static_assert(boost::pfr::tuple_size_v<ObjectKeyEntry> == 5,
+  static_assert(boost::pfr::tuple_size_v<ObjectKeyEntry> == 6,
                 "append the new field to the layout");
   coder.code_bool(entry.is_lowest_saved);
   coder.code_bool(entry.is_highest_tombstone);
@@ -88,6 +89,7 @@ void code_key_entry(Coder& coder, auto& entry) {
     code_tag(coder, version.tag, version.id);
   }
   code_byte_string(coder, entry.highest_attributes);
+  if (coder.code_continuation(entry.has_history)) coder.code_bool(entry.has_history);
 }
 
 template <class Layout>
@@ -156,8 +158,10 @@ void set_highest_version(ObjectKeyEntry& entry, const WriteRecord& record) {
   CompactEncoder encoder;
   encoder.code_value(record.get_object_size());
   code_listed_attributes(encoder, record.version->attributes, record.id);
+  if (encoder.code_continuation(!record.version->extension.is_default()))
+    encoder.code_value(record.version->extension);
   entry.highest_attributes.assign(encoder.get_bytes().begin(), encoder.get_bytes().end());
-  entry.is_highest_tombstone = record.version->is_tombstone;
+  entry.is_highest_tombstone = is_listed_as_tombstone(entry, *record.version);
 }
 
 std::optional<VersionSummary> find_highest_summary(std::string_view key,
@@ -170,6 +174,7 @@ std::optional<VersionSummary> find_highest_summary(std::string_view key,
   CompactDecoder decoder({entry.highest_attributes.data(), entry.highest_attributes.size()});
   decoder.code_value(summary.size);
   code_listed_attributes(decoder, summary, entry.versions.back().id);
+  if (decoder.code_continuation(false)) decoder.code_value(summary.extension);
   if (!decoder.is_complete()) return std::nullopt;
   return summary;
 }

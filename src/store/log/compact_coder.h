@@ -184,9 +184,10 @@ template <class Coder>
 void code_format_4_fields(Coder& coder, auto& record) {
   auto& version = record.version;
   const WriteKind inferred_kind = version ? infer_write_kind(record) : WriteKind::kUnconditional;
-  const bool has_version_fields = version && (version->kind != inferred_kind ||
-                                              version->attributes.superseded_date != WallTime() ||
-                                              !version->extension.is_default());
+  const bool has_version_fields =
+      version &&
+      (version->kind != inferred_kind || version->attributes.superseded_date != WallTime() ||
+       !version->extension.is_default() || !version->attributes.lock.is_default());
   if constexpr (Coder::kIsDecoder) record.unpack_fields();
   if (!coder.code_continuation(has_version_fields || !record.origin.is_default() ||
                                !record.key.version_id.is_default())) {
@@ -197,6 +198,7 @@ void code_format_4_fields(Coder& coder, auto& record) {
   if (!version) return;
   coder.code_unless(version->kind, inferred_kind);
   coder.code_unless(version->extension, {});
+  coder.code_unless(version->attributes.lock, {});
   code_superseded_date(coder, version->attributes);
 }
 
@@ -205,7 +207,7 @@ template <class Coder>
 void code_write_record(Coder& coder, auto& record) {
   static_assert(
       boost::pfr::tuple_size_v<WriteRecord> == 8 && boost::pfr::tuple_size_v<ObjectKey> == 6 &&
-          boost::pfr::tuple_size_v<Version> == 5 && boost::pfr::tuple_size_v<ObjectAttributes> == 5,
+          boost::pfr::tuple_size_v<Version> == 5 && boost::pfr::tuple_size_v<ObjectAttributes> == 6,
       "append the new field to the end of this layout");
   coder.code_fixed(record.id);
   coder.code_bool(record.is_saved);

@@ -3,6 +3,7 @@
 #include "common/rare_path.h"
 #include "record/index_name.h"
 #include "store/index/index_queries.h"
+#include "store/index/version_keys.h"
 
 namespace dodeca::store {
 namespace {
@@ -31,7 +32,7 @@ bool replaces_stored_write(IndexTables& tables, const LogRecord& record) {
   const auto* mutation = std::get_if<WriteMutation>(&record.mutation);
   if (mutation == nullptr) return false;
   const auto is_stored = [&](const ObjectKey& key) {
-    return !tables.object_keys.get_value(make_object_key(key, record.shard.group)).is_empty();
+    return !get_visible_entry(tables, record.shard.group, key).is_empty();
   };
   const ObjectKey& key = mutation->write.key;
   // A conditional DELETE first writes the two registers of the object's key.

@@ -85,15 +85,11 @@ TEST(RecordFormatTest, FieldsWithoutRulesAreRefused) {
     return [=](WriteRecord& record) { record.version->extension = extension; };
   };
   const std::pair<const char*, std::function<void(WriteRecord&)>> cases[] = {
-      {"key.version_id", [](WriteRecord& record) { record.key.kind = KeyKind::kVersion; }},
       {"blob.layout", [](WriteRecord& record) { record.blobs[0].layout = BlobLayout{1}; }},
       {"blob.placement_hash",
        [](WriteRecord& record) { record.blobs[0].placement_hash = PlacementHash{0}; }},
-      {"version.kind", [](WriteRecord& record) { record.version->kind = WriteKind{7}; }},
-      {"version.extension", change_extension({.version_id = VersionId{}})},
-      {"version.extension", change_extension({.is_delete_marker = true})},
-      {"version.extension", change_extension({.retention = {RetentionMode::kCompliance}})},
-      {"version.extension", change_extension({.has_legal_hold = true})},
+      {"version.kind", [](WriteRecord& record) { record.version->kind = WriteKind{8}; }},
+      {"version.extension", change_extension({.history_id = VersionId{}})},
       {"version.extension", change_extension({.encryption = {EncryptionMode::kClusterKey}})},
       {"version.extension", change_extension({.replication_state = ReplicationState::kPending})},
   };

@@ -49,7 +49,7 @@ class MemoryBackend::Writer final : public ObjectWriter {
     DODECA_CO_RETURN_IF_ERROR(backend_.object_status);
     DODECA_CO_RETURN_IF_ERROR(co_await backend_.admit_commit(key_, condition_, requester_));
     if (requester_ != nullptr) requester_->amend_attributes(attributes);
-    modification_time_ = attributes.modification_time;
+    version_.attributes = attributes;
     WriteRecord record{.key = key_, .version = Version{.attributes = std::move(attributes)}};
     const BlobId blob{++backend_.write_count_};
     if (!content_.empty()) record.blobs.push_back({blob, content_.size()});
@@ -57,14 +57,14 @@ class MemoryBackend::Writer final : public ObjectWriter {
     backend_.objects_[key_] = {std::move(record), backend_.blobs_[blob]};
     co_return {};
   }
-  WallTime get_modification_time() const override { return modification_time_; }
+  const Version& get_version() const override { return version_; }
 
  private:
   MemoryBackend& backend_;
   ObjectKey key_;
   WriteCondition condition_;
   Requester* requester_;
-  WallTime modification_time_;
+  Version version_;
   std::string content_;
 };
 
@@ -138,7 +138,7 @@ std::unique_ptr<ObjectWriter> MemoryBackend::begin_write(ObjectKey key, WriteCon
 }
 
 Task<Status> MemoryBackend::delete_object(ObjectKey key, WriteCondition condition,
-                                          Requester* requester) {
+                                          Requester* requester, Version* /*written_version*/) {
   if (before_object_operation) co_await before_object_operation();
   DODECA_CO_RETURN_IF_ERROR(co_await admit_commit(key, condition, requester));
   DODECA_CO_RETURN_IF_ERROR(object_status);
@@ -185,7 +185,7 @@ Task<Result<ObjectAttributes>> MemoryBackend::revise_version(WriteRecord base,
 Task<Result<UploadId>> MemoryBackend::create_upload(ObjectKey key, ObjectAttributes attributes) {
   const UploadId id{{++write_count_}, 1};
   DODECA_CO_RETURN_IF_ERROR(
-      co_await link_blobs(make_upload_key(key, id), {}, std::move(attributes), {}, {}, {}));
+      co_await link_blobs(make_upload_key(key, id), {}, std::move(attributes), {}, {}, {}, {}));
   co_return id;
 }
 
@@ -202,7 +202,8 @@ Task<Result<std::vector<PartVersion>>> MemoryBackend::list_parts(ObjectKey uploa
 
 Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                                        ObjectAttributes attributes, WriteCondition condition,
-                                       Requester* requester, std::vector<PartVersion> /*parts*/) {
+                                       Requester* requester, std::vector<PartVersion> /*parts*/,
+                                       Version* /*written_version*/) {
   if (before_append) co_await before_append();
   DODECA_CO_RETURN_IF_ERROR(object_status);
   DODECA_CO_RETURN_IF_ERROR(co_await admit_commit(key, condition, requester));
@@ -219,7 +220,7 @@ Task<Status> MemoryBackend::link_blobs(ObjectKey key, std::vector<BlobReference>
 
 Task<Status> MemoryBackend::decide_abort(ObjectKey upload_key, Requester* requester) {
   DODECA_CO_RETURN_IF_ERROR(co_await get_record(upload_key, CachePolicy::kValidate));
-  co_return co_await delete_object(std::move(upload_key), {}, requester);
+  co_return co_await delete_object(std::move(upload_key), {}, requester, nullptr);
 }
 
 Task<Status> MemoryBackend::admit_commit(const ObjectKey& key, const WriteCondition& condition,

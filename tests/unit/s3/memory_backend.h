@@ -56,8 +56,8 @@ class MemoryBackend final : public Backend, private ObjectClient {
 
   std::unique_ptr<ObjectWriter> begin_write(ObjectKey key, WriteCondition condition,
                                             Requester* requester) override;
-  Task<Status> delete_object(ObjectKey key, WriteCondition condition,
-                             Requester* requester) override;
+  Task<Status> delete_object(ObjectKey key, WriteCondition condition, Requester* requester,
+                             Version* written_version) override;
   Task<Result<WriteRecord>> get_record(ObjectKey key, CachePolicy policy) override;
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range,
                                                           CachePolicy policy) override;
@@ -69,7 +69,8 @@ class MemoryBackend final : public Backend, private ObjectClient {
   Task<Result<std::vector<PartVersion>>> list_parts(ObjectKey upload_key, PartRange range) override;
   Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                           ObjectAttributes attributes, WriteCondition condition,
-                          Requester* requester, std::vector<PartVersion> parts) override;
+                          Requester* requester, std::vector<PartVersion> parts,
+                          Version* written_version) override;
   Task<Status> decide_abort(ObjectKey upload_key, Requester* requester) override;
   Task<Status> finish_completion(ObjectKey /*upload_key*/) override { co_return object_status; }
   // link_blobs closes the upload atomically.

@@ -1,0 +1,56 @@
+#pragma once
+
+// How the records of a versioned name form its history; see docs/protocol/versioning.md.
+//
+// The highest record of the kObject key is the **head**, and each version has a kVersion key. The
+// write of a version is one record of the kObject key, which owners also enter under the kVersion
+// key. Its revisions and its removal are records of that key alone, and a link is only a head.
+
+#include "record/write_record.h"
+
+namespace dodeca {
+
+inline ObjectKey make_version_key(const ObjectKey& key, const VersionId& id) {
+  return {key.bucket, key.name, KeyKind::kVersion, {}, 0, id};
+}
+
+inline ObjectKey make_head_key(const ObjectKey& key) { return {key.bucket, key.name}; }
+
+// Returns whether `version` was written while its bucket had no versioning. It is a null version.
+inline bool is_unversioned(const Version& version) {
+  return !version.extension->history_id && !version.extension->is_link;
+}
+
+// Returns whether reads of the head find no object.
+inline bool is_deleted(const Version& version) {
+  return version.is_tombstone || version.extension->is_delete_marker;
+}
+
+// Returns the position in the history of the version that has `tag` and `extension`.
+inline VersionId get_history_id(const Tag& tag, const VersionExtension& extension) {
+  return extension.history_id.value_or(VersionId{tag.epoch, tag.counter, tag.write_id});
+}
+inline VersionId get_history_id(const Version& version) {
+  return get_history_id(version.tag, *version.extension);
+}
+
+// Returns the id that clients see, and that its kVersion key has.
+inline VersionId get_version_id(const VersionExtension& extension) {
+  return extension.is_null_version ? kNullVersionId : extension.history_id.value_or(kNullVersionId);
+}
+
+// Returns the kVersion key that `record` has besides its own, once its name has a history.
+inline std::optional<ObjectKey> find_version_key(const WriteRecord& record) {
+  if (record.key.kind != KeyKind::kObject || !record.version ||
+      record.version->extension->is_link || record.version->kind == WriteKind::kWithdrawal) {
+    return std::nullopt;
+  }
+  return make_version_key(record.key, get_version_id(*record.version->extension));
+}
+
+// Returns whether a read of `key` can return `record`.
+inline bool belongs_to_key(const WriteRecord& record, const ObjectKey& key) {
+  return record.key == key || (key.kind == KeyKind::kVersion && find_version_key(record) == key);
+}
+
+}  // namespace dodeca
