@@ -29,6 +29,7 @@ OutgoingFrame OutgoingFrame::create(FrameType type, std::uint64_t call_id, Buffe
 
 Task<Result<IncomingFrame>> FrameStream::read_frame(std::size_t max_payload_size,
                                                     TimePoint deadline) {
+  if (input_.empty()) DODECA_CO_RETURN_IF_ERROR(refill_input(co_await read_input(deadline)));
   FrameHeader header;
   if (input_.size() > sizeof(header)) {
     std::memcpy(&header, input_.data(), sizeof(header));
@@ -49,23 +50,31 @@ Task<Result<IncomingFrame>> FrameStream::read_frame(std::size_t max_payload_size
   co_return IncomingFrame{header, std::move(*bytes)};
 }
 
-Task<Status> FrameStream::write_frames(std::vector<OutgoingFrame> frames, TimePoint deadline) {
+std::optional<IncomingFrame> FrameStream::take_buffered_frame() {
+  FrameHeader header;
+  if (input_.size() < sizeof(header)) return std::nullopt;
+  std::memcpy(&header, input_.data(), sizeof(header));
+  if (input_.size() - sizeof(header) < header.payload_size) return std::nullopt;
+  input_.remove_prefix(sizeof(header));
+  return IncomingFrame{header, input_.take_prefix(header.payload_size)};
+}
+
+Task<Status> FrameStream::write_frames(const std::vector<OutgoingFrame>& frames,
+                                       TimePoint deadline) {
   BufferChain chain;
   serialization::write_to_chain(chain, [&](auto& sink) { put_frames(sink, frames); });
-  return stream_->write(std::move(chain), deadline);
+  return write_bytes(std::move(chain), deadline);
 }
 
 Task<Result<Buffer>> FrameStream::receive_bytes(std::size_t size, TimePoint deadline) {
-  if (input_.empty()) {
-    DODECA_CO_RETURN_IF_ERROR(co_await refill_input(deadline));
-  }
+  if (input_.empty()) DODECA_CO_RETURN_IF_ERROR(refill_input(co_await read_input(deadline)));
   if (input_.size() >= size) co_return input_.take_prefix(size);
   Buffer bytes = Buffer::allocate(size + kLookaheadSize);
   for (std::size_t offset = 0; offset < size;) {
     if (input_.empty()) {
       const bool is_direct = size - offset >= kMinDirectReadSize;
-      DODECA_CO_RETURN_IF_ERROR(
-          co_await refill_input(deadline, is_direct ? bytes.get_suffix(offset) : Buffer()));
+      DODECA_CO_RETURN_IF_ERROR(refill_input(
+          co_await read_input(deadline, is_direct ? bytes.get_suffix(offset) : Buffer())));
     }
     const Buffer part = input_.take_prefix(std::min(input_.size(), size - offset));
     if (part.data() != bytes.data() + offset) {
@@ -79,17 +88,18 @@ Task<Result<Buffer>> FrameStream::receive_bytes(std::size_t size, TimePoint dead
   co_return bytes.get_slice(0, size);
 }
 
-Task<Status> FrameStream::refill_input(TimePoint deadline, Buffer destination) {
-  if (std::exchange(expects_large_frame_, false) && destination.empty()) {
-    destination = Buffer::allocate(kLookaheadSize);
-  }
-  Result<Buffer> bytes = co_await (destination.empty() ? stream_->read(deadline)
-                                                       : stream_->read_into(destination, deadline));
-  DODECA_CO_RETURN_IF_ERROR(bytes);
-  if (bytes->empty()) co_return make_error(ErrorCode::kUnavailable, "closed by the peer");
+Task<Result<Buffer>> FrameStream::read_input(TimePoint deadline, const Buffer& destination) {
+  const bool needs_lookahead = std::exchange(expects_large_frame_, false) && destination.empty();
+  if (needs_lookahead) return stream_->read_into(Buffer::allocate(kLookaheadSize), deadline);
+  return destination.empty() ? stream_->read(deadline) : stream_->read_into(destination, deadline);
+}
+
+Status FrameStream::refill_input(Result<Buffer> bytes) {
+  DODECA_RETURN_IF_ERROR(bytes);
+  if (bytes->empty()) return make_error(ErrorCode::kUnavailable, "closed by the peer");
   input_ = std::move(*bytes);
   received_bytes_ += input_.size();
-  co_return {};
+  return {};
 }
 
 }  // namespace dodeca

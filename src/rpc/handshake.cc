@@ -39,9 +39,8 @@ class Handshake {
   }
 
   Task<Status> send_message() {
-    std::vector<OutgoingFrame> frames{
-        OutgoingFrame::create(FrameType::kHandshake, 0, {Buffer(serialize(local_))})};
-    return stream_.write_frames(std::move(frames), deadline_);
+    return stream_.write_frames(
+        {OutgoingFrame::create(FrameType::kHandshake, 0, {Buffer(serialize(local_))})}, deadline_);
   }
 
   Task<Result<HandshakeMessage>> receive_message() {

@@ -87,6 +87,12 @@ Duration PeerConnection::probe_responsiveness() {
   return silence;
 }
 
+PollSchedule PeerConnection::get_send_schedule() const {
+  PollSchedule schedule = poll_estimator_.get_schedule(get_time());
+  schedule.origin -= round_trip_time_;
+  return schedule;
+}
+
 bool PeerConnection::is_unresponsive() const {
   return unresponsive_since_ && (!stream_ || stream_->get_received_bytes() == acknowledged_bytes_);
 }
@@ -291,6 +297,7 @@ Task<Status> PeerConnection::open_connection() {
     DODECA_CO_RETURN_IF_ERROR(status);
     stream_ = std::move(stream);
   }
+  round_trip_time_ = stream_->get_min_round_trip_time();
   backoff_ = {};
   mark_responsive();
   if (!calls_.empty()) mark_unresponsive();
@@ -315,6 +322,7 @@ void PeerConnection::close_connection() {
     mark_responsive();  // The peer has not failed, so the next call reconnects at once.
   }
   stream_.reset();
+  poll_estimator_ = {};
   ping_timer_.cancel();
   is_ping_queued_ = false;
   writing_bytes_ = 0;
@@ -355,13 +363,18 @@ Task<> PeerConnection::read_replies() {
   while (true) {
     last_frame_received_bytes_ = stream_->get_received_bytes();
     Result<IncomingFrame> frame = co_await stream_->read_frame(kMaxMessageSize, kNoDeadline);
-    Status handled = frame ? handle_reply(std::move(*frame)) : Failure(std::move(frame.error()));
-    if (!handled) co_return report_failure(handled.error());
+    if (!frame) co_return report_failure(frame.error());
+    for (std::optional next = std::move(*frame); next; next = stream_->take_buffered_frame()) {
+      const Status handled = handle_reply(std::move(*next));
+      if (!handled) co_return report_failure(handled.error());
+    }
   }
 }
 
-Status PeerConnection::handle_reply(IncomingFrame frame) {
+Status PeerConnection::handle_reply(IncomingFrame&& frame) {
   mark_responsive();
+  if (frame.header.method != MethodId{})
+    poll_estimator_.record_stamp(frame.header.method, get_time());
   Result<Buffer> reply = std::move(frame.payload);
   if (frame.header.type == FrameType::kPong) return {};
   if (frame.header.type == FrameType::kError) {

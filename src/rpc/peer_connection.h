@@ -4,6 +4,7 @@
 
 #include "rpc/connection_pacer.h"
 #include "rpc/frame_stream.h"
+#include "rpc/poll_stamp.h"
 #include "rpc/rpc.h"
 
 namespace dodeca {
@@ -32,6 +33,8 @@ class PeerConnection {
   void start_call(OutgoingFrame request, Duration timeout, ReplyCallback callback);
   // See RpcClient::get_unresponsive_duration.
   Duration probe_responsiveness();
+  // See RpcClient::get_send_schedule.
+  PollSchedule get_send_schedule() const;
   bool has_pending_large_request() const { return large_request_count_ > 0; }
 
  private:
@@ -73,7 +76,7 @@ class PeerConnection {
   Task<> write_requests();
   std::vector<OutgoingFrame> take_batch();
   Task<> read_replies();
-  Status handle_reply(IncomingFrame frame);
+  Status handle_reply(IncomingFrame&& frame);
 
   Context& context_;
   Address address_;
@@ -102,6 +105,9 @@ class PeerConnection {
   Timer ping_timer_;
   Notifier ping_sent_;
   bool has_peer_returned_ = false;  // It answers on a new connection, but not on the present one.
+
+  PollScheduleEstimator poll_estimator_;
+  Duration round_trip_time_{};
 
   bool is_active_ = false;        // Connecting or connected.
   std::optional<Error> failure_;  // Of the present connection, or of the last one if not active.

@@ -15,6 +15,7 @@
 #include "common/ids.h"
 #include "common/serialization.h"
 #include "protocol/method_id.h"
+#include "rpc/responder.h"
 #include "rpc/wire_version.h"
 #include "runtime/synchronization.h"
 
@@ -107,6 +108,8 @@ class RpcClient {
   // if it is responsive. Callers use it to route around a stalled or unreachable peer. A query
   // for an unresponsive peer also probes it, so the result recovers without further calls.
   Duration get_unresponsive_duration(Address address) const;
+  // Returns the latest times at which a request can be sent to meet a poll of `address`.
+  PollSchedule get_send_schedule(Address address) const;
 
   // Later connections are refused unless they use at least `version`.
   void raise_min_wire_version(std::uint32_t version);
@@ -131,8 +134,21 @@ class RpcServer {
   // has no handler yet.
   template <class Request, class Handler>
   void register_handler(TaskScope& scope, Handler handler) {
-    register_method(Request::kMethod, scope, [handler = std::move(handler)](Buffer payload) {
-      return run_handler<Request>(handler, std::move(payload));
+    register_method(Request::kMethod, [&scope, handler = std::move(handler)](
+                                          Buffer payload, UntypedResponder&& responder) {
+      scope.spawn(run_handler<Request>(handler, std::move(payload), std::move(responder)));
+    });
+  }
+  // Like register_handler, without a coroutine for each request. `handler` has the type
+  // void(Request&&, Responder<Response>), and may reply at any later time. The event loop must not
+  // run between the destructions of what it uses and of the server.
+  template <class Request, class Handler>
+  void register_inline_handler(Handler handler) {
+    register_method(Request::kMethod, [handler = std::move(handler)](const Buffer& payload,
+                                                                     UntypedResponder&& responder) {
+      Result<Request> request = deserialize<Request>(payload);
+      if (!request) return responder.send_error(request.error());
+      handler(std::move(*request), Responder<typename Request::Response>(std::move(responder)));
     });
   }
 
@@ -147,21 +163,19 @@ class RpcServer {
   virtual std::set<std::uint32_t> list_outdated_client_hosts() const = 0;
 
  protected:
-  using MethodHandler = std::function<Task<Result<BufferChain>>(Buffer)>;
+  using MethodHandler = std::function<void(Buffer, UntypedResponder&&)>;
 
  private:
+  // The caller starts the task at once, so `untyped` is valid until its first suspension.
   template <class Request, class Handler>
-  static Task<Result<BufferChain>> run_handler(const Handler& handler, Buffer payload) {
+  static Task<> run_handler(const Handler& handler, Buffer payload, UntypedResponder&& untyped) {
+    Responder<typename Request::Response> responder(std::move(untyped));
     Result<Request> request = deserialize<Request>(payload);
-    DODECA_CO_RETURN_IF_ERROR(request);
-    const Result<typename Request::Response> response = co_await handler(std::move(*request));
-    DODECA_CO_RETURN_IF_ERROR(response);
-    BufferChain reply;
-    serialize_to_chain(*response, reply);
-    co_return reply;
+    if (!request) co_return responder.send_error(request.error());
+    responder.send_reply(co_await handler(std::move(*request)));
   }
 
-  virtual void register_method(MethodId method, TaskScope& scope, MethodHandler handler) = 0;
+  virtual void register_method(MethodId method, MethodHandler handler) = 0;
 };
 
 }  // namespace dodeca

@@ -40,6 +40,11 @@ class RpcClient::Implementation {
                     relay_ != nullptr ? relay_->get_unresponsive_duration(address) : 0ns);
   }
 
+  PollSchedule get_send_schedule(Address address) {
+    const PeerConnection* peer = find_peer(address);
+    return peer != nullptr ? peer->get_send_schedule() : PollSchedule();
+  }
+
   void raise_min_wire_version(std::uint32_t version) {
     context_.credentials.wire_versions.raise_min_version(version);
   }
@@ -92,6 +97,10 @@ RpcClient::~RpcClient() = default;
 
 Duration RpcClient::get_unresponsive_duration(Address address) const {
   return implementation_->get_unresponsive_duration(address);
+}
+
+PollSchedule RpcClient::get_send_schedule(Address address) const {
+  return implementation_->get_send_schedule(address);
 }
 
 void RpcClient::start_call(Address address, MethodId method, BufferChain payload, Duration timeout,

@@ -43,6 +43,7 @@ class Stream {
   virtual Address get_remote_address() const = 0;
   // How many retransmission timeouts have expired in a row. Each one doubles the next.
   virtual int count_retransmission_timeouts() const { return 0; }
+  virtual Duration get_min_round_trip_time() const { return {}; }
   // The time since the peer's last bytes arrived, whether or not they have been read.
   virtual Duration get_input_age() const { return {}; }
   // After the peer's FIN or reset, returns the time since its last bytes arrived; else zero.

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "common/time.h"
+#include "runtime/poll_schedule.h"
 #include "runtime/task.h"
 
 namespace dodeca {
@@ -60,6 +61,10 @@ class Runtime {
   virtual void set_priority(ThreadPriority /*priority*/) {}
   // Returns the recent mean time for which the thread has waited for a CPU after a wake-up.
   virtual Duration get_cpu_delay() const = 0;
+  // Work that is due at a poll needs no wake-up of its own, and includes the input of that poll.
+  virtual PollSchedule get_poll_schedule() const { return {}; }
+  // Lets the loop poll only every millisecond until `end_time`. It changes only latencies.
+  virtual void allow_poll_delays(TimePoint /*end_time*/) {}
   WorkScheduler& get_scheduler() { return *scheduler_; }
 
   // Starts or restarts `timer`. Timers with equal deadlines run in the order of their start.

@@ -152,6 +152,7 @@ class TcpStream final : public Stream {
   }
   Address get_remote_address() const override { return remote_address_; }
   int count_retransmission_timeouts() const override { return get_tcp_info().tcpi_retransmits; }
+  Duration get_min_round_trip_time() const override { return get_tcp_info().tcpi_min_rtt * 1us; }
   Duration get_input_age() const override { return get_tcp_info().tcpi_last_data_recv * 1ms; }
   Duration get_hang_up_age() const override {
     // A delayed acknowledgement would add to get_hang_up_delay().
@@ -162,7 +163,7 @@ class TcpStream final : public Stream {
   }
   Duration get_hang_up_delay() const override {
     // tcpi_rtt includes the peer's delayed acknowledgements, of 40 ms or more.
-    return std::min<Duration>(get_tcp_info().tcpi_min_rtt * 2us + 1ms, kMaxHangUpDelay);
+    return std::min<Duration>(2 * get_min_round_trip_time() + 1ms, kMaxHangUpDelay);
   }
   bool has_unsent_bytes() const override { return get_tcp_info().tcpi_notsent_bytes > 0; }
   bool has_unacknowledged_bytes() const override {
@@ -185,7 +186,12 @@ class TcpStream final : public Stream {
       uninterrupted_read_size_ = 0;
       co_await context_.runtime.yield_to_event_loop();
     }
-    while (co_await wait_until_ready(socket_.input, deadline)) {
+    while (true) {
+      // Not wait_until_ready, whose frame would be one more cache miss for every message.
+      if (!socket_.input.is_ready) {
+        co_await socket_.input.became_ready.wait_until(context_.runtime, deadline);
+      }
+      if (!socket_.input.is_ready) co_return make_timeout_error("read from", remote_address_);
       const std::span<char> space =
           destination.empty() ? context_.receive_buffer.get_free_space()
                               : std::span(destination.get_mutable_data(), destination.size());
@@ -201,7 +207,6 @@ class TcpStream final : public Stream {
       co_return destination.empty() ? context_.receive_buffer.take_bytes(size)
                                     : destination.get_slice(0, size);
     }
-    co_return make_timeout_error("read from", remote_address_);
   }
 
   // Unlike sendmsg, sendfile can raise SIGPIPE, which the daemons ignore.

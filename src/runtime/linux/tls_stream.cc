@@ -175,6 +175,9 @@ class TlsStream final : public Stream {
     if (is_established_ && read_ahead_status_) read_ahead_status_ = decrypt_available_input();
     return !read_ahead_status_ || has_received_shutdown();
   }
+  Duration get_min_round_trip_time() const override {
+    return transport_->get_min_round_trip_time();
+  }
   Duration get_hang_up_delay() const override { return transport_->get_hang_up_delay(); }
   bool has_unsent_bytes() const override { return transport_->has_unsent_bytes(); }
   bool has_unacknowledged_bytes() const override { return transport_->has_unacknowledged_bytes(); }
