@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/late_reply_tracker.h"
 #include "cluster/leader_client.h"
 #include "cluster/majority_probe.h"
 #include "cluster/pause_detector.h"
@@ -37,6 +38,7 @@ class ClusterConnection {
   RpcClient& get_rpc_client() { return rpc_client_; }
   MapHistory& get_map_history() { return map_history_; }
   PauseDetector& get_pause_detector() { return pause_detector_; }
+  LateReplyTracker& get_late_reply_tracker() { return late_reply_tracker_; }
   WriteFlowControl& get_write_flow_control() { return *write_flow_control_; }
   const std::string& get_secret_fingerprint() const { return secret_fingerprint_; }
   MapPointer get_map() const { return map_history_.get_map(); }
@@ -105,6 +107,7 @@ class ClusterConnection {
   const bool needs_node_confirmation_;
   const std::string secret_fingerprint_;
   PauseDetector pause_detector_{runtime_};
+  LateReplyTracker late_reply_tracker_;
   RpcClient rpc_client_;
   MapHistory map_history_;
   MapSubscription subscription_;

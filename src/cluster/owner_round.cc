@@ -57,6 +57,7 @@ Task<Status> OwnerRound::run_until_quorum() {
   const TimePoint start_time = runtime_.get_time();
   // A writer may have waited for credit since it made the route.
   if (is_route_stale(connection_, route_)) options_.initial_slots = {};
+  if (options_.hedge_policy != nullptr) avoid_slow_owners();
   for (HolderIndex holder = 0; holder < std::ssize(holders_); ++holder) {
     if (holders_[holder].phase == Phase::kIdle &&
         options_.initial_slots.contains(route_.get_holder_slot(holder))) {
@@ -83,7 +84,44 @@ Task<Status> OwnerRound::run_until_quorum() {
   if (options_.hedge_policy != nullptr) {
     options_.hedge_policy->record_round(runtime_.get_time() - start_time);
   }
+  record_pending_requests(start_time);
   co_return Status{};
+}
+
+void OwnerRound::avoid_slow_owners() {
+  LateReplyTracker& tracker = connection_.get_late_reply_tracker();
+  const TimePoint now = runtime_.get_time();
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    if (is_needed(slot, Phase::kIdle) && tracker.is_slow(route_.holders[slot].node, now))
+      slow_slots_.insert(slot);
+  }
+  // No read can do without that many, and a stall of this process is the likelier cause.
+  if (slow_slots_.size() > kParitySlotCount) slow_slots_ = {};
+  if (slow_slots_.empty()) return;
+  is_degraded_ = !(options_.initial_slots & slow_slots_).empty();
+  options_.initial_slots = options_.initial_slots - slow_slots_;
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    if (slow_slots_.contains(slot) && tracker.try_begin_probe(route_.holders[slot].node, now) &&
+        get_unresponsive_duration(slot) < kUnreachableDuration) {
+      send_(slot, /*is_probe=*/true);
+    }
+  }
+}
+
+void OwnerRound::record_pending_requests(TimePoint start_time) {
+  self_->reply_deadline = LateReplyTracker::compute_deadline(
+      start_time, runtime_.get_time(), /*is_write=*/options_.hedge_policy == nullptr);
+  for (HolderIndex holder = 0; holder < std::ssize(holders_); ++holder) {
+    if (holders_[holder].phase != Phase::kPending) continue;
+    connection_.get_late_reply_tracker().record_pending_request(route_.holders[holder].node,
+                                                                self_->reply_deadline);
+  }
+  self_->round = nullptr;
+}
+
+void OwnerRound::SharedState::record_ignored_reply(NodeId node) const {
+  connection->get_late_reply_tracker().record_reply(node, reply_deadline,
+                                                    connection->get_runtime().get_time());
 }
 
 void OwnerRound::record_up_holders() {
@@ -100,7 +138,7 @@ void OwnerRound::send_request(HolderIndex holder) {
   state.phase = Phase::kPending;
   state.event_time = runtime_.get_time();
   if (!state.first_send_time) state.first_send_time = state.event_time;
-  send_(holder);
+  send_(holder, /*is_probe=*/false);
 }
 
 void OwnerRound::send_missing_requests() {
@@ -165,10 +203,11 @@ OwnerRound::PendingSlots OwnerRound::classify_pending_slots() const {
 
 // Lower is better. Within a rank, the order of the holders prefers the data slots.
 int OwnerRound::get_rank(HolderIndex holder, Duration silence) const {
-  if (silence >= kUnreachableDuration) return 5;
-  if (silence >= kStalledDuration) return 4;
-  if (!route_.holders[holder].is_up) return 3;
-  if (holders_[holder].first_send_time) return 2;
+  if (silence >= kUnreachableDuration) return 6;
+  if (silence >= kStalledDuration) return 5;
+  if (!route_.holders[holder].is_up) return 4;
+  if (holders_[holder].first_send_time) return 3;
+  if (holder < kSlotCount && slow_slots_.contains(holder)) return 2;
   return holder < kSlotCount && route_.available_slots.contains(holder) ? 0 : 1;
 }
 

@@ -35,27 +35,29 @@ struct RoundOptions {
 // Collects a quorum of responses from the holders of one group under one changed_epoch. It keeps as
 // many timely requests pending as responses are missing: a holder that fails or is overdue is
 // replaced by the healthiest other one, or is asked again after a backoff. Requests that are
-// pending at the end continue, and their replies are ignored.
+// pending at the end continue, and their replies only inform the LateReplyTracker.
 class OwnerRound {
  public:
   // The references must outlive the round.
   OwnerRound(ClusterConnection& connection, const GroupRoute& route, RoundOptions options);
   OwnerRound(const OwnerRound&) = delete;
   OwnerRound& operator=(const OwnerRound&) = delete;
-  ~OwnerRound() { *self_ = nullptr; }
+  ~OwnerRound() { self_->round = nullptr; }
 
   // send(HolderIndex) returns a Future<Result<Response>> or a PreparedCall, and `handle` is a
   // ReplyOutcome(HolderIndex, Response&). Returns kStaleEpoch only once the connection has a map
   // that supersedes the route.
   template <class Send, class Handle>
   Task<Status> run(Send& send, Handle& handle) {
-    send_ = [&](HolderIndex holder) {
-      send(holder).set_callback([self = self_, &handle, holder](auto reply) {
-        if (*self == nullptr) return;
+    send_ = [&](HolderIndex holder, bool is_probe) {
+      send(holder).set_callback([self = self_, &handle, holder, is_probe,
+                                 node = route_.holders[holder].node](auto reply) {
+        if (self->round == nullptr) return self->record_ignored_reply(node);
+        if (is_probe) return;  // A slow owner often has an outdated version.
         if (reply) {
-          (*self)->handle_outcome(holder, handle(holder, *reply));
+          self->round->handle_outcome(holder, handle(holder, *reply));
         } else {
-          (*self)->handle_error(holder, std::move(reply.error()));
+          self->round->handle_error(holder, std::move(reply.error()));
         }
       });
     };
@@ -64,6 +66,15 @@ class OwnerRound {
 
  private:
   enum class Phase : std::uint8_t { kIdle, kPending, kFinished };
+
+  // Shared with the callbacks of the requests.
+  struct SharedState {
+    void record_ignored_reply(NodeId node) const;
+
+    OwnerRound* round = nullptr;  // Null after the end.
+    ClusterConnection* connection = nullptr;
+    TimePoint reply_deadline = kNoDeadline;
+  };
 
   struct HolderState {
     Phase phase = Phase::kFinished;
@@ -85,6 +96,8 @@ class OwnerRound {
   };
 
   Task<Status> run_until_quorum();
+  void avoid_slow_owners();
+  void record_pending_requests(TimePoint start_time);
   void record_up_holders();
   void send_request(HolderIndex holder);
   void send_missing_requests();
@@ -111,13 +124,14 @@ class OwnerRound {
   const GroupRoute& route_;
   RoundOptions options_;
   Duration hedge_delay_;
-  std::function<void(HolderIndex)> send_;
+  std::function<void(HolderIndex, bool is_probe)> send_;
   boost::container::small_vector<HolderState, kHolderCount> holders_;
+  SlotSet slow_slots_;
   bool is_degraded_ = false;
   bool is_fenced_ = false;
   std::optional<Error> error_;  // The most informative one.
   Notifier changed_;
-  std::shared_ptr<OwnerRound*> self_ = std::make_shared<OwnerRound*>(this);  // Null after the end.
+  std::shared_ptr<SharedState> self_ = std::make_shared<SharedState>(this, &connection_);
   TaskScope scope_;
 };
 

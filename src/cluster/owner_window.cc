@@ -20,12 +20,17 @@ constexpr std::chrono::duration<double> kTargetQueueingDelay = 250ms;
 // A reply is late if it takes this much longer than two quorums. A shorter lag does no harm,
 // and may be the latency of a disk that keeps up.
 constexpr Duration kLateReplyMargin = 2s;
-// The timeout of a wait if the writes arrive regardless of the responses.
+// If the writes arrive regardless of the responses, a wait ends after kMaxSlowdown times their
+// longest latency without it, and after this time at the latest.
 constexpr Duration kOpenLoopWaitTimeout = 1500ms;
+// The backlog of an owner with this relative speed comes from its latency, which no wait shortens.
+constexpr double kSteadySpeed = 0.85;
+// An observed owner with this pending cost is about to overflow.
+constexpr std::uint64_t kEarlyPacingCost = OwnerWindow::kMaxWindow * 3 / 2;
 // Pacing ends this long after the last sign that the owner is behind.
 constexpr Duration kPacingHoldTime = 5s;
 // Two aborts of the pacing within this time make the owner slow for this time, as does one
-// after kOpenLoopWaitTimeout.
+// under an open loop.
 constexpr Duration kSlowHoldTime = 60s;
 // Omissions with shorter gaps form a series.
 constexpr Duration kMaxOmissionGap = 3s;
@@ -95,7 +100,8 @@ void OwnerWindow::record_wait(Duration duration, TimePoint now, const WriteLaten
 // By Little's law, clients that wait for their responses have no more writes in progress than
 // before the pacing. A longer queue would grow for as long as the pacing lasts.
 void OwnerWindow::record_wait_queue(std::uint64_t waiting_cost, Duration duration, TimePoint now) {
-  if (state_ != State::kPacing || std::min(duration, now - state_time_) < kOpenLoopWaitTimeout ||
+  const Duration timeout = std::min(kMaxSlowdown * max_unpaced_latency_, kOpenLoopWaitTimeout);
+  if (state_ != State::kPacing || std::min(duration, now - state_time_) < timeout ||
       static_cast<double>(waiting_cost) / 2 <= max_unpaced_cost_) {
     return;
   }
@@ -155,7 +161,7 @@ Duration OwnerWindow::get_sample_duration(TimePoint now, const WriteLatencies& l
 // The rest of the first sample would cost an owner that has kept pace so far some of the writes.
 bool OwnerWindow::needs_early_pacing() const {
   return state_ == State::kObserved && tolerated_cost_ > 0 &&
-         std::ranges::max(pending_costs_) >= kMaxWindow * 3 / 2 && sample_.quorum_cost > 0 &&
+         std::ranges::max(pending_costs_) >= kEarlyPacingCost && sample_.quorum_cost > 0 &&
          kMaxSlowdown * sample_.completed_cost >= sample_.earlier_quorum_cost + sample_.quorum_cost;
 }
 
@@ -173,6 +179,7 @@ void OwnerWindow::finish_due_sample(TimePoint now, const WriteLatencies& latenci
     unpaced_rate_ = static_cast<double>(sample_.quorum_cost) / seconds;
     relative_speed_ = completion_rate / unpaced_rate_;
     unpaced_latency_ = latencies.round + latencies.credit;
+    max_unpaced_latency_ = sample_.max_latency;
     // A sample that is hardly longer than its rounds can have ended before the slowest ones.
     max_unpaced_cost_ = unpaced_rate_ * std::chrono::duration<double>(sample_.max_latency).count();
     if (duration < 2 * sample_.max_latency) max_unpaced_cost_ = std::numeric_limits<double>::max();
@@ -204,7 +211,9 @@ OwnerWindow::State OwnerWindow::select_next_state(TimePoint now, bool keeps_pace
   }
   if (!is_behind) return State::kKeepingUp;
   if (!keeps_pace || now < slow_until_) return State::kSlow;
-  const bool has_steady_backlog = get_total_cost() < tolerated_cost_ && !sample_.has_rejection;
+  const std::uint64_t max_cost =
+      relative_speed_ >= kSteadySpeed ? kEarlyPacingCost : tolerated_cost_;
+  const bool has_steady_backlog = get_total_cost() < max_cost && !sample_.has_rejection;
   return has_steady_backlog ? State::kObserved : State::kPacing;
 }
 

@@ -112,9 +112,10 @@ class OwnerWindow {
   Sample sample_;
   Duration recent_gap_{};  // The maximum of Sample::max_gap, halved after each sample.
   // Of the last sample in which the owner did not pace the writers.
-  double unpaced_rate_ = 0;      // Of the quorums, in cost per second.
-  double relative_speed_ = 1;    // The owner's share of that.
-  Duration unpaced_latency_{};   // Of a round with its wait for credit.
+  double unpaced_rate_ = 0;     // Of the quorums, in cost per second.
+  double relative_speed_ = 1;   // The owner's share of that.
+  Duration unpaced_latency_{};  // Of a round with its wait for credit.
+  Duration max_unpaced_latency_{};
   double max_unpaced_cost_ = 0;  // An upper bound of the writes that were in progress at once.
   TimePoint last_abort_time_ = TimePoint::min();
   TimePoint slow_until_ = TimePoint::min();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/delay_meter.h"
 #include "cluster/leader_call.h"
 #include "common/version.h"
 #include "map/upgrade_state.h"
@@ -9,6 +10,7 @@
 #include "monitor/leader/leader.h"
 #include "monitor/monitor_identity.h"
 #include "monitor/outdated_monitors.h"
+#include "monitor/quorum_round_trip.h"
 #include "monitor/recovery/backup.h"
 #include "monitor/services/attempt_service.h"
 #include "monitor/services/catalog_service.h"
@@ -262,6 +264,9 @@ class MonitorProcess final : public Monitor {
     server_.emplace(runtime_, state_machine_, *raft_, *rpc_server_, rpc_client_, options_);
     comparison_.emplace(runtime_, *rpc_server_, rpc_client_, *raft_, state_machine_.get_state(),
                         options_.id);
+    delay_meter_.emplace(runtime_, std::bind_front(&RaftNode::get_write_latency, raft_.get()));
+    scope_.spawn(measure_quorum_round_trips(runtime_, rpc_client_, state_machine_.get_state().map,
+                                            *delay_meter_));
     scope_.spawn(send_health_reports(runtime_, "", options_.get_certificates,
                                      [this, &directory](ReportHealthRequest request) {
                                        return report_health(directory, std::move(request));
@@ -280,6 +285,7 @@ class MonitorProcess final : public Monitor {
 
   Task<Status> stop() override {
     scope_.cancel_all();
+    delay_meter_.reset();
     comparison_.reset();
     server_.reset();
     raft_.reset();
@@ -319,7 +325,10 @@ class MonitorProcess final : public Monitor {
     }
     request.process = "monitor " + self->name;
     request.monitor_free_bytes = free_bytes_;
-    co_return co_await rpc_client_.call(*leader, request, kHealthReportInterval);
+    request.delays = delay_meter_->get_delays();
+    const auto response = co_await rpc_client_.call(*leader, request, kHealthReportInterval);
+    if (response) raft_->set_campaign_deferred(response->is_slow_monitor);
+    co_return response;
   }
 
   Task<> record_failure(Task<Error> failure) {
@@ -336,6 +345,7 @@ class MonitorProcess final : public Monitor {
   std::unique_ptr<RaftNode> raft_;
   std::optional<MonitorServer> server_;
   std::optional<StateComparison> comparison_;
+  std::optional<DelayMeter> delay_meter_;
   std::uint64_t free_bytes_ = 0;
   std::optional<Error> failure_;
   Notifier failed_;

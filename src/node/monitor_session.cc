@@ -28,7 +28,7 @@ bool is_refusal(const Status& status) {
 MonitorSession::MonitorSession(ClusterConnection& connection, Store& store, ShardTable& table,
                                Reconciler& reconciler, PieceRepairer& repairer,
                                GarbageCollector& collector, WriteProber& write_prober,
-                               const NodeOptions& options,
+                               DelayMeter& delay_meter, const NodeOptions& options,
                                std::function<void(Error)> report_failure,
                                std::function<void(const Settings&)> apply_settings)
     : connection_(connection),
@@ -39,6 +39,7 @@ MonitorSession::MonitorSession(ClusterConnection& connection, Store& store, Shar
       repairer_(repairer),
       collector_(collector),
       write_prober_(write_prober),
+      delay_meter_(delay_meter),
       report_failure_(std::move(report_failure)),
       apply_settings_(std::move(apply_settings)),
       file_system_id_(options.file_system_id),
@@ -171,8 +172,10 @@ Task<> MonitorSession::send_heartbeat(bool is_stopping) {
   runtime_.set_priority(is_avoided ? ThreadPriority::kBackground : ThreadPriority::kService);
   collector_.start_removals();
   request.garbage = collector_.make_report();
+  const TimePoint send_time = runtime_.get_time();
   const Result<HeartbeatResponse> response =
-      co_await connection_.call_leader(std::move(request), runtime_.get_time() + kHeartbeatTimeout);
+      co_await connection_.call_leader(std::move(request), send_time + kHeartbeatTimeout);
+  delay_meter_.record_round_trip(runtime_.get_time() - send_time);
   if (!response) co_return;
   repairer_.set_budgets(*response);
   collector_.start_attempts(response->checkpoint_attempts);

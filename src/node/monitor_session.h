@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/delay_meter.h"
 #include "map/settings.h"
 #include "node/background/garbage_collector.h"
 #include "node/background/peer_watcher.h"
@@ -16,7 +17,7 @@ class MonitorSession {
   // serves under a map.
   MonitorSession(ClusterConnection& connection, Store& store, ShardTable& table,
                  Reconciler& reconciler, PieceRepairer& repairer, GarbageCollector& collector,
-                 WriteProber& write_prober, const NodeOptions& options,
+                 WriteProber& write_prober, DelayMeter& delay_meter, const NodeOptions& options,
                  std::function<void(Error)> report_failure,
                  std::function<void(const Settings&)> apply_settings);
 
@@ -40,6 +41,7 @@ class MonitorSession {
   PieceRepairer& repairer_;
   GarbageCollector& collector_;
   WriteProber& write_prober_;
+  DelayMeter& delay_meter_;
   std::function<void(Error)> report_failure_;
   std::function<void(const Settings&)> apply_settings_;
   Settings settings_;

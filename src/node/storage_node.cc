@@ -72,9 +72,10 @@ class StorageNodeImplementation : public StorageNode {
                     return scrub_node_files(directories, name);
                   }),
         write_prober_(connection_, directories, *store_, map_archive_),
+        delay_meter_(runtime, std::bind_front(&Store::get_commit_latency, store_.get())),
         session_(
             connection_, *store_, table_, reconciler_, repairer_, collector_, write_prober_,
-            options, [this](Error error) { report_failure(std::move(error)); },
+            delay_meter_, options, [this](Error error) { report_failure(std::move(error)); },
             [this](const Settings& settings) { apply_settings(settings); }) {
     server_->register_handler<GetMapRequest>(tasks_, [this](GetMapRequest request) {
       return connection_.get_map_history().serve_request(request);
@@ -129,6 +130,7 @@ class StorageNodeImplementation : public StorageNode {
       read_error_time_ = now;
     }
     request.read_error_age = now - read_error_time_;
+    request.delays = delay_meter_.get_delays();
     return send_health_report(connection_, std::move(request));
   }
 
@@ -169,6 +171,7 @@ class StorageNodeImplementation : public StorageNode {
   RecordService record_service_;
   Scrubber scrubber_;
   WriteProber write_prober_;
+  DelayMeter delay_meter_;
   MonitorSession session_;
   TaskScope tasks_;
 };

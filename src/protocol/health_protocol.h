@@ -16,11 +16,23 @@ struct CertificateValidity {
   bool serves_clients = false;  // Otherwise it serves the monitoring endpoint.
 };
 
+// What can make a node or a monitor slow, in its disk, its CPU or its link.
+struct MemberDelays {
+  Duration sync{};              // Of one commit to its log.
+  Duration pause_per_second{};  // For which its event loop was due and did not run.
+  // From a node to the leader, or from a monitor to the nearest majority of the voters.
+  Duration round_trip{};
+};
+
+// A member with shorter delays is never slow, whatever those of its peers are.
+inline constexpr MemberDelays kSlowMemberDelays{500ms, 250ms, 150ms};
+
 // For the leader.
 struct ReportHealthRequest {
   static constexpr MethodId kMethod = MethodId::kReportHealth;
   struct Response {
     WallTime time;
+    bool is_slow_monitor = false;  // It should let the others campaign first.
   };
 
   std::string process;  // For example "node r03n07".
@@ -30,6 +42,7 @@ struct ReportHealthRequest {
   std::optional<std::uint64_t> monitor_free_bytes;
   std::uint64_t read_error_count = 0;  // Of a node's disk, since the process started.
   Duration read_error_age{};           // Since the last of them.
+  MemberDelays delays;
 };
 
 }  // namespace dodeca

@@ -27,7 +27,8 @@ Core::Core(MonitorId id, BootId boot_id, PersistentState state, Membership initi
 void Core::handle_tick() {
   if (role_ == Role::kLeader) {
     handle_leader_tick();
-  } else if (++elapsed_ticks_ >= election_timeout_ticks_) {
+  } else if (++elapsed_ticks_ >=
+             election_timeout_ticks_ + (is_campaign_deferred_ ? kDeferralTicks : 0)) {
     become_follower();
     reset_election_timer();
     if (can_campaign()) start_campaign(Role::kPreCandidate);

@@ -51,6 +51,8 @@ class Core {
   Status remove_member(MonitorId id);
   // Steps down if this member leads, and lets the others campaign first.
   void resign_leadership();
+  // While it is set, this member campaigns only after the others have had time for an election.
+  void set_campaign_deferred(bool is_deferred) { is_campaign_deferred_ = is_deferred; }
 
   // Outputs.
   std::optional<Write> take_write();
@@ -129,6 +131,7 @@ class Core {
   // heartbeat round that a quorum confirmed.
   int elapsed_ticks_ = 0;
   int election_timeout_ticks_ = 0;
+  bool is_campaign_deferred_ = false;
   bool has_refused_candidate_ = false;  // For its log, since the last leader or campaign.
   std::map<MonitorId, Acknowledgement> votes_;
 

@@ -23,7 +23,7 @@ void Core::become_leader() {
 void Core::resign_leadership() {
   if (role_ != Role::kLeader) return;
   become_follower();
-  election_timeout_ticks_ += 2 * kMaxElectionTicks;
+  election_timeout_ticks_ += kDeferralTicks;
 }
 
 std::uint64_t Core::start_round() {

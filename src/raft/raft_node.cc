@@ -84,6 +84,12 @@ class Driver final : public RaftNode {
     input_notifier_.notify_all();
   }
 
+  void set_campaign_deferred(bool is_deferred) override {
+    core_.set_campaign_deferred(is_deferred);
+  }
+
+  const LatencyHistogram& get_write_latency() const override { return write_latency_; }
+
   RaftStatus get_status() const override {
     if (failure_) return {.term = core_.get_term()};
     return {.term = core_.get_term(),
@@ -154,11 +160,13 @@ class Driver final : public RaftNode {
   Task<> run_write_loop() {
     while (!failure_) {
       std::optional<Write> write = core_.take_write();
+      const TimePoint start_time = runtime_.get_time();
       if (!write) {
         co_await output_notifier_.wait();
       } else if (const Status status = co_await storage_.store_write(std::move(*write)); !status) {
         stop_member(status.error());
       } else {
+        write_latency_.add_sample(runtime_.get_time() - start_time);
         core_.complete_write();
         input_notifier_.notify_all();
       }
@@ -306,6 +314,7 @@ class Driver final : public RaftNode {
   std::size_t command_bytes_since_snapshot_ = 0;
   std::optional<MonitorId> logged_leader_;
   TimePoint next_refusal_log_time_ = TimePoint::min();
+  LatencyHistogram write_latency_;
   std::optional<Error> failure_;
   Notifier input_notifier_;   // The core has received an input.
   Notifier output_notifier_;  // The committed entries are applied and the messages are sent.

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/latency_histogram.h"
 #include "raft/raft_member.h"
 #include "rpc/rpc.h"
 #include "runtime/disk.h"
@@ -76,6 +77,10 @@ class RaftNode {
   virtual Task<Status> remove_member(MonitorId id) = 0;
   // Steps down if this member leads, and lets the others campaign first.
   virtual void resign_leadership() = 0;
+  // While it is set, this member campaigns only after the others have had time for an election.
+  virtual void set_campaign_deferred(bool is_deferred) = 0;
+  // Of the writes to the log, with their syncs.
+  virtual const LatencyHistogram& get_write_latency() const = 0;
 
   virtual RaftStatus get_status() const = 0;
   // Returns the commands that the log holds and the state machine lacks. Returns nothing if it

@@ -115,6 +115,8 @@ class SimulatedDisk::SimulatedFile final : public File {
     if (!status || durability == Durability::kBuffered) co_return status;
     if (durability == Durability::kSynced) co_return co_await run_sync(file);
     const std::uint64_t version = file.content_->get_version();
+    if (const Duration delay = file.disk_.options_.sync_delay; delay > 0s)
+      co_await file.runtime_.sleep_for(delay);
     co_return co_await file.disk_.run_operation(
         file.runtime_,
         [&] {
@@ -125,6 +127,8 @@ class SimulatedDisk::SimulatedFile final : public File {
   }
   static Task<Status> run_sync(SimulatedFile file) {
     const std::uint64_t version = file.content_->get_version();
+    if (const Duration delay = file.disk_.options_.sync_delay; delay > 0s)
+      co_await file.runtime_.sleep_for(delay);
     co_return co_await file.disk_.run_operation(
         file.runtime_,
         [&] {

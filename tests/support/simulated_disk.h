@@ -18,6 +18,7 @@ struct SimulatedDiskOptions {
   // An operation takes effect at a random point of its latency, so concurrent operations are
   // reordered, and a crash can separate the effect from the completion.
   LatencyDistribution latency;
+  Duration sync_delay{};  // Precedes each sync of a file, and each direct write.
   std::uint64_t capacity_bytes = 1ULL << 40;  // Limits file growth and index flushes: kNoSpace.
   double read_failure_probability = 0;        // File::read and Index::get return kIoError.
   double write_failure_probability = 0;       // File::write returns kIoError after a partial write.

@@ -172,7 +172,8 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
 
   Buffer take_arrived_data() {
     if (endpoint_->input_size >= network_.options_.window_size) {
-      peer_.wakeup.request_at(get_time() + network_.draw_latency());
+      peer_.wakeup.request_at(get_time() +
+                              network_.draw_latency(endpoint_->address.host, peer_.address.host));
     }
     boost::container::small_vector<Buffer, 4> chain;
     for (auto& input = endpoint_->input;
@@ -300,12 +301,12 @@ Task<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect(SimulatedProcess
                                                                 StreamOptions options,
                                                                 TimePoint deadline) {
   deadline = std::min(deadline, process.get_time() + kMaxConnectDuration);
-  for (Duration delay = draw_latency();; delay = kConnectRetryInterval) {
+  for (Duration delay = draw_latency(source_host, address.host);; delay = kConnectRetryInterval) {
     co_await process.sleep_until(std::min(process.get_time() + delay, deadline));
     if (process.get_time() >= deadline) break;
     if (!is_reachable(source_host, address)) continue;
     auto stream = establish_connection(process, address, source_host, options);
-    const TimePoint reply_time = process.get_time() + draw_latency();
+    const TimePoint reply_time = process.get_time() + draw_latency(source_host, address.host);
     co_await process.sleep_until(std::min(reply_time, deadline));
     if (reply_time > deadline) break;
     co_return stream;
@@ -332,7 +333,7 @@ Result<std::unique_ptr<Stream>> SimulatedNetwork::establish_connection(
   client.address = {source_host, allocate_port(source_host)};
   server.address = address;
   listener.backlog.push_back(open_stream(server, client, listener.wakeup.process));
-  listener.wakeup.request_at(simulator_.get_time() + draw_latency());
+  listener.wakeup.request_at(simulator_.get_time() + draw_latency(source_host, address.host));
   std::unique_ptr<Stream> stream = open_stream(client, server, &process);
   ++counters_.connection_count;
   if (options.preshared_key != listener.options.preshared_key &&
@@ -354,7 +355,8 @@ void SimulatedNetwork::detach_process(SimulatedProcess& process, CrashMode mode)
     if (endpoint.wakeup.process != &process) continue;
     endpoint.wakeup.detach_process();
     // A random prefix of the data in flight has left the host.
-    endpoint.peer->drop_segments_after(simulator_.get_time() + draw_latency());
+    endpoint.peer->drop_segments_after(
+        simulator_.get_time() + draw_latency(endpoint.address.host, endpoint.peer->address.host));
     endpoint.is_unresponsive = mode == CrashMode::kPowerLoss;
     if (!endpoint.is_unresponsive) send_segment(*endpoint.peer, {SegmentKind::kReset});
   }
@@ -383,8 +385,12 @@ bool SimulatedNetwork::is_reachable(std::uint32_t source_host, const Address& ad
          (!unpowered_hosts_.contains(address.host) || listeners_.contains(address));
 }
 
-Duration SimulatedNetwork::draw_latency() {
-  return options_.latency.draw_latency(simulator_.get_random());
+Duration SimulatedNetwork::draw_latency(std::uint32_t first_host, std::uint32_t second_host) {
+  Duration latency = options_.latency.draw_latency(simulator_.get_random());
+  for (const auto& [host, delay] : host_delays_) {
+    if ((host == first_host) != (host == second_host)) latency += delay;
+  }
+  return latency;
 }
 
 std::uint16_t SimulatedNetwork::allocate_port(std::uint32_t host) {
@@ -398,7 +404,8 @@ void SimulatedNetwork::send_segment(Endpoint& receiver, Segment segment) {
   if (receiver.has_reset()) return;
   segment.arrival_time = is_link_blocked(receiver.peer->address.host, receiver.address.host)
                              ? kNoDeadline
-                             : simulator_.get_time() + draw_latency();
+                             : simulator_.get_time() +
+                                   draw_latency(receiver.peer->address.host, receiver.address.host);
   if (!receiver.input.empty()) {
     segment.arrival_time = std::max(segment.arrival_time, receiver.input.back().arrival_time);
   }
@@ -425,7 +432,8 @@ void SimulatedNetwork::apply_partitions() {
       if (is_blocked && segment.arrival_time > now) {
         segment.arrival_time = kNoDeadline;
       } else if (segment.arrival_time == kNoDeadline) {
-        segment.arrival_time = std::max(previous_time, now + draw_latency());
+        segment.arrival_time = std::max(
+            previous_time, now + draw_latency(receiver.peer->address.host, receiver.address.host));
         receiver.wakeup.request_at(segment.arrival_time);
       }
       previous_time = segment.arrival_time;

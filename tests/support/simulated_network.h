@@ -49,6 +49,8 @@ class SimulatedNetwork {
   // Blocks both directions between `host` and all others, until heal_partitions.
   void isolate_host(std::uint32_t host);
   void heal_partitions();
+  // Adds `delay` to each direction between `host` and any other host.
+  void set_host_delay(std::uint32_t host, Duration delay) { host_delays_[host] = delay; }
   // Resets every connection of `host` and drops its data in flight.
   void reset_connections(std::uint32_t host);
   // Sets what Stream::count_retransmission_timeouts returns for the present streams of `host`.
@@ -76,7 +78,7 @@ class SimulatedNetwork {
 
   bool is_link_blocked(std::uint32_t source_host, std::uint32_t destination_host) const;
   bool is_reachable(std::uint32_t source_host, const Address& address) const;
-  Duration draw_latency();
+  Duration draw_latency(std::uint32_t first_host, std::uint32_t second_host);
   std::uint16_t allocate_port(std::uint32_t host);
   void send_segment(Endpoint& receiver, Segment segment);
   void reset_connection(Endpoint& endpoint);
@@ -90,6 +92,7 @@ class SimulatedNetwork {
   std::set<std::pair<std::uint32_t, std::uint32_t>> blocked_links_;
   std::set<std::uint32_t> isolated_hosts_;
   std::set<std::uint32_t> unpowered_hosts_;
+  std::map<std::uint32_t, Duration> host_delays_;
   std::uint16_t port_counter_ = 0;
 };
 

@@ -15,6 +15,8 @@ using command::BarrierOutcome;
 
 // The barrier itself can uncover a short backlog, which is no reason to start it again.
 constexpr Duration kBacklogTimeout = 1s;
+// After this time, the grant no longer waits for the barrier owners that it can do without.
+constexpr Duration kLateOwnerTimeout = 2s;
 
 // Evaluates the pending leases as a new request, to which alone `min_piece_count` applies.
 MaintenanceDecision evaluate_pending_leases(const ClusterMap& map,
@@ -31,6 +33,33 @@ bool is_blocked_by_unreachable_nodes(const ClusterMap& map, const GrantCondition
   if (!reachability.has_unreachable_nodes()) return false;
   const MaintenanceDecision decision = evaluate_pending_leases(map, conditions, reachability);
   return decision.outcome == AdmissionOutcome::kUnsafe && !decision.unreachable_nodes.empty();
+}
+
+// An owner that has completed its pass has a piece of every earlier stripe, and each later write is
+// saved on kWriteQuorum barrier owners. So a late owner need not complete the barrier if enough
+// others have. It may hold one of those later pieces, and must therefore still be running.
+bool has_enough_complete_owners(const LeaderContext& context, const FailureDetector& detector,
+                                const GrantConditions& conditions) {
+  const ClusterMap& map = context.map;
+  const NodeSet late_owners = find_incomplete_barrier_owners(map, detector);
+  if (late_owners.empty()) return true;
+  if (context.get_time() < context.timers.get_barrier_time() + kLateOwnerTimeout ||
+      !std::ranges::all_of(
+          late_owners, [&](NodeId id) { return detector.find_recent_heartbeat(id) != nullptr; })) {
+    return false;
+  }
+  const MaintenanceDecision decision =
+      evaluate_pending_leases(map, conditions, detector.get_reachability());
+  return std::ranges::all_of(get_group_ids(map), [&](GroupId group) {
+    const SlotSet barrier_slots = get_barrier_slots(map, group);
+    SlotSet complete_slots = barrier_slots;
+    for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+      if (late_owners.contains(map.get_slot({group, slot}).owner)) complete_slots.erase(slot);
+    }
+    return complete_slots == barrier_slots ||
+           (complete_slots & decision.slots_by_group[to_integer(group)]).size() >=
+               conditions.min_piece_count;
+  });
 }
 
 // The probe has preceded the barrier, and the gateways' later reports must not contradict it.
@@ -69,7 +98,7 @@ std::optional<BarrierOutcome> decide_outcome(const LeaderContext& context,
     return BarrierOutcome::kWithdraw;
   }
   const NodeSet failed_owners = find_failed_barrier_owners(map);
-  if (failed_owners.empty() && find_incomplete_barrier_owners(map, detector).empty() &&
+  if (failed_owners.empty() && has_enough_complete_owners(context, detector, conditions) &&
       evaluate_monitor_maintenance(
           map,
           add_reserved_monitor(context.get_down_monitors(conditions.min_reply_round),

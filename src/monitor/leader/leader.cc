@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "map/id_ranges.h"
 #include "map/upgrade_state.h"
+#include "monitor/leader/slow_members.h"
 #include "monitor/state/command_handlers.h"
 #include "monitor/state/event_history.h"
 #include "monitor/status/cluster_status.h"
@@ -146,8 +147,17 @@ Task<Result<EmptyResponse>> Leader::handle_traffic_report(ReportTrafficRequest r
 Task<Result<ReportHealthRequest::Response>> Leader::handle_health_report(
     ReportHealthRequest request) {
   if (!update_leadership()) co_return Failure(context_.check_leadership().error());
+  const std::string process = request.process;
   context_.processes.record_report(std::move(request), context_.get_time());
-  co_return ReportHealthRequest::Response{context_.runtime.get_wall_time()};
+  ReportHealthRequest::Response response{context_.runtime.get_wall_time()};
+  if (!process.starts_with("monitor ")) co_return response;
+  for (const auto& [name, symptom] : find_slow_monitors(context_))
+    response.is_slow_monitor |= process == "monitor " + name;
+  if (should_resign_for_slowness(context_)) {
+    log_warning("resigning, because this monitor is slow, and a majority is not");
+    context_.raft.resign_leadership();
+  }
+  co_return response;
 }
 
 Task<Result<ReportReachabilityRequest::Response>> Leader::handle_reachability_report(

@@ -1,11 +1,13 @@
 #include "monitor/leader/lease_evaluation.h"
 
+#include "common/name_list.h"
 #include "map/id_ranges.h"
 #include "map/lease_owner.h"
 #include "map/wave_planner.h"
 #include "monitor/leader/monitor_reservation.h"
 #include "monitor/leader/refusals.h"
 #include "monitor/leader/restoration_sources.h"
+#include "monitor/leader/slow_members.h"
 #include "monitor/services/node_selector.h"
 #include "monitor/state/command_handlers.h"
 #include "monitor/status/node_status.h"
@@ -44,6 +46,30 @@ NodeSet find_safe_nodes(const ClusterMap& map, const LeaseSelection& selection,
   std::erase_if(nodes,
                 [&](NodeId id) { return unsafe_hosts.contains(map.get_node(id).address.host); });
   return nodes;
+}
+
+void warn_about_slow_owners(const LeaderContext& context, const MaintenanceDecision& decision,
+                            MaintenanceResponse& response) {
+  const SymptomMap symptoms = find_slow_nodes(context);
+  if (symptoms.empty()) return;
+  int group_count = 0;
+  SymptomMap needed_owners;
+  for (const GroupId group : get_group_ids(context.map)) {
+    const SlotSet slots = decision.slots_by_group[to_integer(group)];
+    SymptomMap slow_owners;
+    for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+      const auto entry =
+          symptoms.find(context.map.get_node(context.map.get_slot({group, slot}).owner).name);
+      if (slots.contains(slot) && entry != symptoms.end()) slow_owners.insert(*entry);
+    }
+    if (slow_owners.empty() || slots.size() - std::ssize(slow_owners) >= kWriteQuorum) continue;
+    ++group_count;
+    needed_owners.merge(slow_owners);
+  }
+  if (group_count == 0) return;
+  response.warnings.push_back(
+      fmt::format("Under this lease, the writes of {} placement groups wait for a slow node: {}.",
+                  group_count, format_names(format_symptoms(needed_owners))));
 }
 
 }  // namespace
@@ -186,6 +212,7 @@ MaintenanceResponse make_lease_response(const LeaderContext& context,
                     "writes have no slack: one more stalled or failed node stops them.",
                     count, kWriteQuorum, has_full_disk ? " on disks that are not full" : ""));
   }
+  warn_about_slow_owners(context, decision, response);
   return response;
 }
 

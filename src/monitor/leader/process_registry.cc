@@ -32,6 +32,13 @@ void ProcessRegistry::record_report(ReportHealthRequest report, TimePoint now) {
   entry = {std::move(report), now + kRetention};
 }
 
+const ReportHealthRequest* ProcessRegistry::find_report(const std::string& process,
+                                                        TimePoint now) const {
+  const auto entry = entries_.find(process);
+  return entry != entries_.end() && now < entry->second.expiry_time ? &entry->second.report
+                                                                    : nullptr;
+}
+
 std::vector<const ReportHealthRequest*> ProcessRegistry::list_reports(TimePoint now) const {
   std::vector<const ReportHealthRequest*> reports;
   for (const auto& [process, entry] : entries_) {

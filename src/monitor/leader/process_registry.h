@@ -14,6 +14,7 @@ class ProcessRegistry {
 
   // Ignores a report that exceeds a limit.
   void record_report(ReportHealthRequest report, TimePoint now);
+  const ReportHealthRequest* find_report(const std::string& process, TimePoint now) const;
   // By process. The pointers are valid until the next record_report.
   std::vector<const ReportHealthRequest*> list_reports(TimePoint now) const;
 

@@ -5,6 +5,7 @@
 #include "common/name_list.h"
 #include "common/units.h"
 #include "map/id_ranges.h"
+#include "monitor/leader/slow_members.h"
 #include "monitor/status/node_status.h"
 
 namespace dodeca {
@@ -101,6 +102,7 @@ void check_early_warnings(const LeaderContext& context, HealthChecks& checks) {
     check_clocks(reports, median_offset, checks);
   check_certificates(reports, context.runtime.get_wall_time() + median_offset, checks);
   check_disks(reports, checks);
+  checks.add_list_check(HealthCode::kMonitorSlow, format_symptoms(find_slow_monitors(context)));
   add_node_check(context, HealthCode::kNodeFlapping, find_flapping_nodes(context), checks);
 }
 

@@ -20,6 +20,7 @@ enum class HealthCode : std::uint8_t {
   kPlacementInitializing,
   kCertificateInvalid,
   kMonitorDown,
+  kMonitorSlow,
   kMonitorDiskLow,
   kRackDown,
   kNodeDown,

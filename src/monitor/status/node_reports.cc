@@ -3,6 +3,7 @@
 #include "common/name_list.h"
 #include "map/id_ranges.h"
 #include "map/key_description.h"
+#include "monitor/leader/slow_members.h"
 #include "monitor/status/node_status.h"
 
 namespace dodeca {
@@ -25,7 +26,8 @@ void check_node_reports(const LeaderContext& context, const FailureDetector& det
   std::vector<std::string> disk_failures;
   NodeSet failed_disks;
   NodeSet stalled_disks;
-  NodeSet slow_nodes;
+  const SymptomMap measured_symptoms = find_slow_nodes(context);
+  SymptomMap slow_nodes;
   NodeSet full_disks;
   NodeSet isolated_nodes;
   const Reachability reachability = detector.get_reachability();
@@ -40,17 +42,21 @@ void check_node_reports(const LeaderContext& context, const FailureDetector& det
     if (heartbeat->is_disk_stalled) stalled_disks.insert(id);
     if (detector.is_isolated(id)) isolated_nodes.insert(id);
     if (!node.is_up) continue;
-    const bool is_slow = detector.is_slow(id) || has_backlog_in_available_slots(
-                                                     *heartbeat, context.role_index.get_roles(id));
-    if (is_slow && !node.lease && !reachability.is_unreachable(id)) slow_nodes.insert(id);
     if (heartbeat->is_disk_full) full_disks.insert(id);
+    if (node.lease || reachability.is_unreachable(id)) continue;
+    std::vector<std::string> symptoms;
+    if (measured_symptoms.contains(node.name)) symptoms.push_back(measured_symptoms.at(node.name));
+    if (detector.is_slow(id)) symptoms.emplace_back("misses writes");
+    if (has_backlog_in_available_slots(*heartbeat, context.role_index.get_roles(id)))
+      symptoms.push_back(fmt::format("lacks {} pieces", heartbeat->backlog_pieces));
+    if (!symptoms.empty()) slow_nodes[node.name] = format_names(symptoms);
   }
 
   checks.add_list_check(HealthCode::kDiskFailed, disk_failures,
                         find_next_transition(context, failed_disks));
   add_node_check(context, HealthCode::kDiskStalled, stalled_disks, checks);
   add_node_check(context, HealthCode::kNodeIsolated, isolated_nodes, checks);
-  checks.add_list_check(HealthCode::kNodeSlow, get_node_names(map, slow_nodes));
+  checks.add_list_check(HealthCode::kNodeSlow, format_symptoms(slow_nodes));
   checks.add_list_check(HealthCode::kDiskFull, get_node_names(map, full_disks));
 }
 

@@ -17,6 +17,8 @@ class DirectLog final : public RaftNode {
   Task<Result<Buffer>> propose_command(Buffer command) override;
   Task<Status> confirm_leadership() override;
   void resign_leadership() override { change_leader(); }
+  void set_campaign_deferred(bool /*is_deferred*/) override {}
+  const LatencyHistogram& get_write_latency() const override { return write_latency_; }
   Task<Status> add_member(RaftMember /*member*/) override { return refuse_membership_change(); }
   Task<Status> remove_member(MonitorId /*id*/) override { return refuse_membership_change(); }
   RaftStatus get_status() const override;
@@ -35,6 +37,7 @@ class DirectLog final : public RaftNode {
   Runtime& runtime_;
   MonitorStateMachine& state_machine_;
   std::vector<MonitorId> member_ids_;
+  LatencyHistogram write_latency_;  // Stays empty.
   std::uint64_t term_ = 1;
   TimePoint election_end_time_ = TimePoint::min();
 };

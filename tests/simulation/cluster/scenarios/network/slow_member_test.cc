@@ -1,0 +1,173 @@
+// Nodes and monitors that are slow, in the disk, the link or the CPU, but stay up.
+
+#include "simulation/cluster/harness/scripted_cluster.h"
+#include "simulation/cluster/workloads/latency_load.h"
+
+namespace dodeca {
+namespace {
+
+using testing::HasSubstr;
+
+enum class Fault { kSlowSyncs, kLinkDelay, kPauses };
+
+struct FaultCase {
+  const char* name;
+  Fault fault;
+  const char* expected_symptom;
+};
+
+std::ostream& operator<<(std::ostream& stream, const FaultCase& fault_case) {
+  return stream << fault_case.name;
+}
+
+class SlowMemberFixture {
+ protected:
+  void set_fault(Machine& machine, Fault fault, bool is_active = true) {
+    if (fault == Fault::kSlowSyncs) {
+      machine.disk->get_options().sync_delay = is_active ? 3s : 0s;
+    } else if (fault == Fault::kLinkDelay) {
+      cluster_.simulator.get_network().set_host_delay(machine.address.host,
+                                                      is_active ? 300ms : 0ms);
+    } else if (is_active) {
+      pausing_machines_.insert(&machine);
+      toggle_pause(machine);
+    } else {
+      pausing_machines_.erase(&machine);
+    }
+  }
+  void start_load(LatencyLoadOptions options = {}) {
+    load_.emplace(cluster_, options);
+    cluster_.simulator.run_for(2s);
+    load_->take_interval();
+    cluster_.simulator.run_for(3s);
+    healthy_ = load_->take_interval();
+  }
+  // Covers the requests since the last call, and so the start of a fault.
+  void expect_healthy_latency() {
+    const LatencyLoad::Interval interval = load_->take_interval();
+    EXPECT_LE(interval.reads.get_percentile(99) / 1us, healthy_.reads.get_percentile(99) * 3 / 2us);
+    EXPECT_LE(interval.writes.get_percentile(99) / 1us,
+              healthy_.writes.get_percentile(99) * 3 / 2us);
+  }
+  MaintenanceResponse request_lease() {
+    return cluster_.call_leader(RequestMaintenanceRequest{{.racks = {"r12"}}, 10min}).value();
+  }
+  std::uint64_t get_term() { return cluster_.get_status().term; }
+
+  ScriptedCluster cluster_{{.group_count = 8, .network = {.window_size = 64 << 20}}};
+  Machine& first_node_ = *cluster_.get_nodes()[2];
+  Machine& second_node_ = *cluster_.get_nodes()[6];
+  std::optional<LatencyLoad> load_;
+
+ private:
+  void toggle_pause(Machine& machine) {
+    const bool is_active = pausing_machines_.contains(&machine);
+    cluster_.set_paused(machine, is_active && machine.is_running());
+    if (is_active) cluster_.simulator.schedule_event(250ms, [&] { toggle_pause(machine); });
+  }
+
+  LatencyLoad::Interval healthy_;
+  std::set<Machine*> pausing_machines_;
+};
+
+class SlowMemberTest : public testing::TestWithParam<FaultCase>, public SlowMemberFixture {
+ protected:
+  // A stopped load needs running machines.
+  ~SlowMemberTest() override { load_.reset(); }
+
+  std::string describe_member(const Machine& machine) const {
+    return fmt::format("{} ({}", machine.name, GetParam().expected_symptom);
+  }
+};
+
+TEST_P(SlowMemberTest, OneNodeDelaysNeitherClientsNorALeaseOfAnotherRack) {
+  start_load();
+  const auto slots = cluster_.get_map().groups[0].slots;
+  set_fault(second_node_, GetParam().fault);
+  cluster_.simulator.run_for(15s);
+  EXPECT_THAT(cluster_.get_health_check("NODE_SLOW").message,
+              HasSubstr(": " + describe_member(second_node_)));
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"barrier_timeout", "4s"}));
+  const MaintenanceResponse lease = request_lease();
+  EXPECT_FALSE(lease.refusal) << lease.refusal->message;
+  EXPECT_THAT(lease.warnings, testing::IsEmpty());
+  expect_healthy_latency();
+
+  set_fault(second_node_, GetParam().fault, /*is_active=*/false);
+  const auto is_healthy = [&] { return cluster_.get_health_check("NODE_SLOW").code.empty(); };
+  EXPECT_TRUE(cluster_.wait_until(is_healthy, 20s));
+  EXPECT_EQ(cluster_.get_map().groups[0].slots, slots);
+}
+
+TEST_P(SlowMemberTest, TwoNodesDelayNoClientAndALeaseThatNeedsOneWarns) {
+  start_load();
+  for (Machine* node : {&first_node_, &second_node_}) set_fault(*node, GetParam().fault);
+  cluster_.simulator.run_for(15s);
+  expect_healthy_latency();
+  const auto names_both_nodes = testing::AllOf(HasSubstr(describe_member(first_node_)),
+                                               HasSubstr(describe_member(second_node_)));
+  EXPECT_THAT(cluster_.get_health_check("NODE_SLOW").message, names_both_nodes);
+  const MaintenanceResponse lease = request_lease();
+  EXPECT_FALSE(lease.refusal) << lease.refusal->message;
+  EXPECT_THAT(lease.warnings, testing::Contains(names_both_nodes));
+}
+
+TEST_P(SlowMemberTest, LeadershipMovesOnceToAMonitorThatIsNotSlow) {
+  start_load({.reads_per_second = 100, .writes_per_second = 50});
+  Machine* leader = &cluster_.get_leader();
+  Machine* follower = cluster_.get_monitors()[cluster_.get_monitors()[0] == leader];
+  const std::uint64_t term = get_term();
+  for (Machine* monitor : {leader, follower}) set_fault(*monitor, GetParam().fault);
+  cluster_.simulator.run_for(40s);
+  EXPECT_THAT(
+      cluster_.get_health_check("MONITOR_SLOW").message,
+      testing::AllOf(HasSubstr(describe_member(*leader)), HasSubstr(describe_member(*follower))));
+  EXPECT_EQ(get_term(), term + 1);
+  EXPECT_FALSE(request_lease().refusal);
+  EXPECT_THAT(&cluster_.get_leader(), testing::Not(testing::AnyOf(leader, follower)));
+  expect_healthy_latency();
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, SlowMemberTest,
+                         testing::Values(FaultCase{"SlowSyncs", Fault::kSlowSyncs, "syncs take 3s"},
+                                         FaultCase{"LinkDelay", Fault::kLinkDelay,
+                                                   "round trips take 600ms"},
+                                         FaultCase{"Pauses", Fault::kPauses, "does not run for "}),
+                         testing::PrintToStringParamName());
+
+class DistantMemberTest : public testing::Test, public SlowMemberFixture {
+ protected:
+  ~DistantMemberTest() override { load_.reset(); }
+};
+
+// The writes in transit to the node exceed its window.
+TEST_F(DistantMemberTest, NodeDoesNotPaceAHighRateOfWrites) {
+  start_load({.object_size = 4 << 10, .writes_per_second = 2000});
+  set_fault(second_node_, Fault::kLinkDelay);
+  cluster_.simulator.run_for(7s);
+  expect_healthy_latency();
+}
+
+TEST_F(DistantMemberTest, LeaderStaysIfAllMonitorsAreDistant) {
+  const std::uint64_t term = get_term();
+  for (const Machine* monitor : cluster_.get_monitors())
+    cluster_.simulator.get_network().set_host_delay(monitor->address.host, 60ms);
+  cluster_.simulator.run_for(40s);
+  EXPECT_EQ(get_term(), term);
+  EXPECT_THAT(cluster_.get_status().health_checks, testing::IsEmpty());
+}
+
+// The other monitors could not elect a leader without the vote of a slow one.
+TEST_F(DistantMemberTest, LeaderStaysIfNoMajorityIsFaster) {
+  const std::uint64_t term = get_term();
+  MachineList followers = cluster_.get_monitors();
+  std::erase(followers, &cluster_.get_leader());
+  cluster_.simulator.get_network().set_host_delay(cluster_.get_leader().address.host, 100ms);
+  for (int index = 0; index < 2; ++index)
+    cluster_.crash_machine(*followers[index], CrashMode::kKill);
+  cluster_.simulator.run_for(40s);
+  EXPECT_EQ(get_term(), term);
+}
+
+}  // namespace
+}  // namespace dodeca
