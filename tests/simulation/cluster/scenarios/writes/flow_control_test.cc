@@ -70,7 +70,7 @@ TEST_P(SaturatingWriterTest, NodesAtHalfSpeedKeepUpAndALeaseIsGranted) {
   slow_down_disk(1, 2);
   load_->start_closed_loop(case_.writer_count);
   EXPECT_GT(load_->measure_interval(40s).success_count, case_.writer_count);
-  EXPECT_EQ(get_slow_node_message(), "");
+  EXPECT_THAT(get_slow_node_message(), testing::Not(testing::ContainsRegex("misses|lacks")));
   const NodeSelector rack{.racks = {get_node(5).rack}};
   const MaintenanceResponse lease =
       cluster_.call_leader(RequestMaintenanceRequest{rack, 10min}).value();
@@ -123,6 +123,10 @@ class SlowNodeTest : public testing::Test, public FlowControlFixture {
  protected:
   SlowNodeTest() : FlowControlFixture(kMediumObjects) {}
 
+  testing::Matcher<std::string> match_left_out_node(int node_index) {
+    return testing::ContainsRegex(": " + get_node(node_index).name +
+                                  R"( \([^)]*misses writes[^)]*\)$)");
+  }
   // The disk answers every request this much later, without a limit of its throughput.
   void delay_disk(int node_index, Duration latency) {
     get_node(node_index).disk->get_options() = {.latency = {latency, latency}};
@@ -135,18 +139,19 @@ TEST_F(SlowNodeTest, NodeFarSlowerThanItsPeersIsReportedAndNotWaitedFor) {
   // The slow disk alone takes about 2,400 writes in this time.
   EXPECT_GT(load_->measure_interval(20s).success_count, 8000);
   EXPECT_FALSE(has_down_node_);
-  EXPECT_THAT(get_slow_node_message(), testing::EndsWith(get_node(0).name));
+  EXPECT_THAT(get_slow_node_message(), match_left_out_node(0));
 }
 
 // The node completes half of the writes, but waiting for it does not slow their arrival.
 TEST_F(SlowNodeTest, NodeThatCannotSustainAFixedRateIsLeftOut) {
   slow_down_disk(0, 6);
   load_->start_open_loop(5ms);
-  ASSERT_TRUE(cluster_.wait_until([this] { return load_->get_total().max_latency > 1s; }, 60s));
-  for (int count = 0; count < 20 && get_slow_node_message().empty(); ++count) {
+  const testing::Matcher<std::string> is_left_out = match_left_out_node(0);
+  for (int count = 0; count < 20 && !is_left_out.Matches(get_slow_node_message()); ++count) {
     cluster_.simulator.run_for(5s);
   }
-  EXPECT_THAT(get_slow_node_message(), testing::EndsWith(get_node(0).name));
+  EXPECT_THAT(get_slow_node_message(), is_left_out);
+  EXPECT_LT(load_->get_total().max_latency, 1s);
 }
 
 TEST_F(SlowNodeTest, LatencyBelowSaturationIsThatOfTheTenthReply) {
