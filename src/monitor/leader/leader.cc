@@ -18,6 +18,8 @@ constexpr Duration kMaxSchedulingInterval = 250ms;
 constexpr Duration kUsageInterval = 2s;
 constexpr Duration kFirstHeartbeatTimeout = 1s;  // After an election.
 constexpr Duration kReachabilityInterval = 5s;
+// A cause that slows every monitor shows in all of their reports within this time.
+constexpr Duration kSlowLeaderTimeout = kHealthReportInterval + 2s;
 // A longer gap in the execution of this process may have kept heartbeats from being received.
 constexpr Duration kMaxExecutionGap = 3 * kMaxSchedulingInterval;
 
@@ -37,6 +39,7 @@ bool Leader::update_leadership() {
     context_.election_time = now;
     context_.segment_id = context_.runtime.generate_random() | 1;
     verifier_.clear_observations();
+    resignation_time_ = kNoDeadline;
     heartbeat_count_ = forwarded_heartbeat_count_ = 0;
   }
   if (has_changed || was_paused) detector_.restart_grace_period();
@@ -53,6 +56,17 @@ void Leader::resign_if_unreachable() {
     context_.raft.resign_leadership();
   }
   heartbeat_count_ = forwarded_heartbeat_count_ = 0;
+}
+
+void Leader::resign_if_slow() {
+  if (!should_resign_for_slowness(context_)) {
+    resignation_time_ = kNoDeadline;
+    return;
+  }
+  resignation_time_ = std::min(resignation_time_, context_.get_time() + kSlowLeaderTimeout);
+  if (context_.get_time() < resignation_time_) return;
+  log_warning("resigning, because this monitor is slow, and a majority is not");
+  context_.raft.resign_leadership();
 }
 
 std::vector<Command> Leader::collect_commands() {
@@ -153,10 +167,7 @@ Task<Result<ReportHealthRequest::Response>> Leader::handle_health_report(
   if (!process.starts_with("monitor ")) co_return response;
   for (const auto& [name, symptom] : find_slow_monitors(context_))
     response.is_slow_monitor |= process == "monitor " + name;
-  if (should_resign_for_slowness(context_)) {
-    log_warning("resigning, because this monitor is slow, and a majority is not");
-    context_.raft.resign_leadership();
-  }
+  resign_if_slow();
   co_return response;
 }
 

@@ -51,6 +51,7 @@ class Leader {
   // Notices a new term or a pause of this process. Returns whether this monitor leads.
   bool update_leadership();
   void resign_if_unreachable();
+  void resign_if_slow();
   // Waits only just after an election.
   Task<Status> wait_for_first_heartbeats();
   std::vector<Command> collect_commands();
@@ -73,6 +74,7 @@ class Leader {
   int heartbeat_count_ = 0;
   int forwarded_heartbeat_count_ = 0;
   TimePoint next_reachability_time_;
+  TimePoint resignation_time_ = kNoDeadline;  // If this monitor stays slow.
   Notifier scheduling_requested_;
 };
 

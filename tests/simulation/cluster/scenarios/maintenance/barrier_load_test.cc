@@ -94,7 +94,8 @@ TEST(PausedNodeTest, HealthNamesANodeThatMissesWritesRepeatedly) {
   }
 
   for (int count = 0; count < 2; ++count) pause_node(1500ms);
-  EXPECT_THAT(cluster.get_health_check("NODE_SLOW").message, testing::ContainsRegex(": " + node.name + R"( \([^)]*misses writes\)$)"));
+  EXPECT_THAT(cluster.get_health_check("NODE_SLOW").message,
+              testing::ContainsRegex(": " + node.name + R"( \([^)]*misses writes\)$)"));
   cluster.simulator.run_for(10s);
   EXPECT_FALSE(is_reported());
   EXPECT_TRUE(load.stop_load());
@@ -113,7 +114,8 @@ TEST(PausedNodeTest, HealthNamesANodeWithABacklogBeforeAnyGroupIsOverdue) {
   cluster.remove_partition(partition);
   const auto has_warning = [&] { return !cluster.get_status().health_checks.empty(); };
   ASSERT_TRUE(cluster.wait_until(has_warning, 10s));
-  EXPECT_THAT(cluster.get_health_check("NODE_SLOW").message, testing::ContainsRegex(": " + node.name + R"( \(lacks [0-9]+ pieces\)$)"));
+  EXPECT_THAT(cluster.get_health_check("NODE_SLOW").message,
+              testing::ContainsRegex(": " + node.name + R"( \(lacks [0-9]+ pieces\)$)"));
   EXPECT_GT(load.count_missing_pieces(), 0);
   EXPECT_TRUE(cluster.wait_until(std::not_fn(has_warning), 20s));
 }

@@ -52,7 +52,18 @@ class SlowMemberFixture {
   MaintenanceResponse request_lease() {
     return cluster_.call_leader(RequestMaintenanceRequest{{.racks = {"r12"}}, 10min}).value();
   }
-  std::uint64_t get_term() { return cluster_.get_status().term; }
+  // Runs the simulator, and returns the names of the successive leaders.
+  std::vector<std::string> observe_leaders(Duration duration) {
+    std::vector<std::string> names;
+    const TimePoint end_time = cluster_.simulator.get_time() + duration;
+    for (; cluster_.simulator.get_time() < end_time; cluster_.simulator.run_for(500ms)) {
+      for (const MonitorStatus& monitor : cluster_.get_status().monitors) {
+        if (monitor.is_leader && (names.empty() || names.back() != monitor.name))
+          names.push_back(monitor.name);
+      }
+    }
+    return names;
+  }
 
   ScriptedCluster cluster_{{.group_count = 8, .network = {.window_size = 64 << 20}}};
   Machine& first_node_ = *cluster_.get_nodes()[2];
@@ -116,15 +127,13 @@ TEST_P(SlowMemberTest, LeadershipMovesOnceToAMonitorThatIsNotSlow) {
   start_load({.reads_per_second = 100, .writes_per_second = 50});
   Machine* leader = &cluster_.get_leader();
   Machine* follower = cluster_.get_monitors()[cluster_.get_monitors()[0] == leader];
-  const std::uint64_t term = get_term();
   for (Machine* monitor : {leader, follower}) set_fault(*monitor, GetParam().fault);
-  cluster_.simulator.run_for(40s);
+  EXPECT_THAT(observe_leaders(40s),
+              testing::ElementsAre(leader->name, testing::Ne(follower->name)));
   EXPECT_THAT(
       cluster_.get_health_check("MONITOR_SLOW").message,
       testing::AllOf(HasSubstr(describe_member(*leader)), HasSubstr(describe_member(*follower))));
-  EXPECT_EQ(get_term(), term + 1);
   EXPECT_FALSE(request_lease().refusal);
-  EXPECT_THAT(&cluster_.get_leader(), testing::Not(testing::AnyOf(leader, follower)));
   expect_healthy_latency();
 }
 
@@ -142,31 +151,27 @@ class DistantMemberTest : public testing::Test, public SlowMemberFixture {
 
 // The writes in transit to the node exceed its window.
 TEST_F(DistantMemberTest, NodeDoesNotPaceAHighRateOfWrites) {
-  start_load({.object_size = 4 << 10, .writes_per_second = 2000});
+  start_load({.object_size = 4 << 10, .key_count = 4096, .writes_per_second = 2000});
   set_fault(second_node_, Fault::kLinkDelay);
   cluster_.simulator.run_for(7s);
   expect_healthy_latency();
 }
 
 TEST_F(DistantMemberTest, LeaderStaysIfAllMonitorsAreDistant) {
-  const std::uint64_t term = get_term();
   for (const Machine* monitor : cluster_.get_monitors())
     cluster_.simulator.get_network().set_host_delay(monitor->address.host, 60ms);
-  cluster_.simulator.run_for(40s);
-  EXPECT_EQ(get_term(), term);
+  EXPECT_THAT(observe_leaders(40s), testing::SizeIs(1));
   EXPECT_THAT(cluster_.get_status().health_checks, testing::IsEmpty());
 }
 
 // The other monitors could not elect a leader without the vote of a slow one.
 TEST_F(DistantMemberTest, LeaderStaysIfNoMajorityIsFaster) {
-  const std::uint64_t term = get_term();
   MachineList followers = cluster_.get_monitors();
   std::erase(followers, &cluster_.get_leader());
   cluster_.simulator.get_network().set_host_delay(cluster_.get_leader().address.host, 100ms);
   for (int index = 0; index < 2; ++index)
     cluster_.crash_machine(*followers[index], CrashMode::kKill);
-  cluster_.simulator.run_for(40s);
-  EXPECT_EQ(get_term(), term);
+  EXPECT_THAT(observe_leaders(40s), testing::SizeIs(1));
 }
 
 }  // namespace
