@@ -27,9 +27,12 @@ class MaintenanceTest : public MonitorTest {
     return call_leader(std::move(request)).refusal.value_or(Refusal{}).code;
   }
   std::vector<LeaseStatus> list_leases() { return call_leader(ListMaintenanceRequest{}).leases; }
-  // Starts a request for rack 5 whose barrier r9n0 does not complete.
+  void set_barrier_completion(std::initializer_list<const char*> names, bool completes_barriers) {
+    for (const char* name : names) nodes_[name].completes_barriers = completes_barriers;
+  }
+  // Starts a request for rack 5 whose barrier only 9 owners of r9n0's groups complete.
   Future<Result<MaintenanceResponse>> start_blocked_request() {
-    nodes_["r9n0"].completes_barriers = false;
+    set_barrier_completion({"r9n0", "r10n0", "r10n1"}, false);
     auto call = start_call(make_request(5));
     simulator_.run_for(2s);
     EXPECT_TRUE(get_map().barrier);
@@ -113,7 +116,7 @@ TEST_F(MaintenanceTest, DiskThatFillsDuringTheBarrierWithdrawsALeaseThatNeedsIt)
   const auto call = start_blocked_request();
   nodes_["r9n0"].is_disk_full = true;
   ASSERT_TRUE(wait_until([&] { return get_node("r9n0").is_disk_full; }));
-  nodes_["r9n0"].completes_barriers = true;
+  set_barrier_completion({"r9n0", "r10n0", "r10n1"}, true);
   EXPECT_EQ(wait_for_result(call).value().refusal.value().code, "DISK_FULL");
 }
 
@@ -274,9 +277,21 @@ TEST_F(MaintenanceTest, MonitorsThatHaveJustFailedDoNotCountTowardTheMajority) {
 TEST_F(MaintenanceTest, IncompleteBarrierIsWithdrawnAndNamesTheNode) {
   const Refusal refusal = wait_for_result(start_blocked_request())->refusal.value();
   EXPECT_EQ(refusal.code, "BARRIER_TIMEOUT");
+  std::set<std::string> names;
+  for (const Blocker& blocker : refusal.blockers) names.insert(blocker.name);
+  EXPECT_EQ(names, (std::set<std::string>{"r9n0", "r10n0", "r10n1"}));
+  EXPECT_TRUE(list_leases().empty());
+}
+
+TEST_F(MaintenanceTest, LateOwnerBlocksOnlyALeaseThatNeedsItsPiece) {
+  set_barrier_completion({"r9n0"}, false);
+  RequestMaintenanceRequest request = make_request(5);
+  request.min_piece_count = 11;
+  const Refusal refusal = call_leader(request).refusal.value();
+  EXPECT_EQ(refusal.code, "BARRIER_TIMEOUT");
   ASSERT_EQ(refusal.blockers.size(), 1);
   EXPECT_EQ(refusal.blockers[0].name, "r9n0");
-  EXPECT_TRUE(list_leases().empty());
+  EXPECT_EQ(get_refusal_code(make_request(5)), "");
 }
 
 // A pending lease would leave writes with 9 counted owners until the failure is detected.
@@ -331,6 +346,8 @@ TEST_F(MaintenanceTest, SilentNodeDelaysOnlyALeaseThatNeedsItsPiece) {
 TEST_F(MaintenanceTest, BarrierIsRetriedWithoutAFailedOwner) {
   const auto call = start_blocked_request();
   nodes_["r9n0"].is_running = false;
+  simulator_.run_for(1s);
+  set_barrier_completion({"r10n0", "r10n1"}, true);
   const MaintenanceResponse response = wait_for_result(call).value();
   EXPECT_FALSE(response.refusal);
   EXPECT_EQ(response.min_available_pieces, 10);
