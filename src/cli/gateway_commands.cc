@@ -4,7 +4,7 @@
 #include "config/cpu_affinity.h"
 #include "daemon/daemon.h"
 #include "daemon/gateway_process.h"
-#include "daemon/memory_limit.h"
+#include "daemon/resource_limits.h"
 #include "runtime/linux/memory_file.h"
 #include "s3/request/addressing.h"
 
@@ -13,11 +13,28 @@ namespace {
 
 constexpr std::uint64_t kMinBufferBytesPerThread = 1 << 20;
 constexpr std::uint64_t kMaxDefaultCacheBytes = 8ULL << 30;
+constexpr std::uint64_t kMaxDefaultBufferBytes = 2ULL << 30;
+// While a gateway waits for its requests it accepts none, so the long one needs a load balancer.
+constexpr Duration kBalancedDrainTimeout = 1h;
+constexpr Duration kUnbalancedDrainTimeout = 20s;
 
 Status validate_domain(const std::string& name) {
   if (s3::is_valid_host_name(name)) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "\"{}\" must be a lowercase host name, without a scheme or a port", name);
+}
+
+Status validate_network(const std::string& text) {
+  if (parse_ip_network(text)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "\"{}\" must be an IP address or a network, such as 10.0.0.0/24", text);
+}
+
+IpNetworks get_networks(const Arguments& arguments, const std::string& name) {
+  IpNetworks networks;
+  for (const std::string& text : arguments.get_list(name))
+    networks.push_back(parse_ip_network(text).value());
+  return networks;
 }
 
 Status validate_cache_size(const std::string& text) {
@@ -63,7 +80,8 @@ std::shared_ptr<ObjectCache> create_cache(const Arguments& arguments) {
 Result<std::shared_ptr<ServerCertificate>> load_certificate(const Arguments& arguments) {
   if (!arguments.is_specified("tls-key")) return nullptr;
   return ServerCertificate::load(arguments.get_path("tls-certificate"),
-                                 arguments.get_path("tls-key"));
+                                 arguments.get_path("tls-key"), TlsVersion::k12,
+                                 arguments.get_list("domain"));
 }
 
 Result<Report> run_gateway(const Arguments& arguments) {
@@ -77,17 +95,25 @@ Result<Report> run_gateway(const Arguments& arguments) {
   options.domains = arguments.get_list("domain");
   const Result<std::shared_ptr<ServerCertificate>> certificate = load_certificate(arguments);
   DODECA_RETURN_IF_ERROR(certificate);
-  options.is_encrypted = *certificate != nullptr;
+  options.origin = {*certificate != nullptr, get_networks(arguments, "forwarded-for-from")};
+  std::vector<int> cpus = list_allowed_cpus();
+  // The plan fills half of shared CPUs. More threads than the quota would use it up and all stall.
+  if (!arguments.is_specified("cpus"))
+    cpus.resize(std::min<std::uint64_t>(cpus.size(), get_cpu_limit() * 2));
   const GatewayThreadPlan threads = plan_gateway_threads(
-      list_allowed_cpus(), arguments.is_specified("cpus"),
+      cpus, arguments.is_specified("cpus"),
       arguments.is_specified("threads") ? std::optional(arguments.get_count("threads"))
                                         : std::nullopt);
   const std::size_t thread_count = threads.event_loops.size();
-  options.max_buffered_bytes = arguments.get_size("buffer-memory") / thread_count;
+  const std::uint64_t buffer_bytes = arguments.is_specified("buffer-memory")
+                                         ? arguments.get_size("buffer-memory")
+                                         : std::min(get_memory_limit() / 4, kMaxDefaultBufferBytes);
+  log_info("buffer_memory={}", format_size(buffer_bytes));
+  options.max_buffered_bytes = buffer_bytes / thread_count;
   if (options.max_buffered_bytes < kMinBufferBytesPerThread) {
     return make_error(
         ErrorCode::kInvalidArgument, "buffer-memory={} must be at least {} for each of threads={}",
-        arguments.get_text("buffer-memory"), format_size(kMinBufferBytesPerThread), thread_count);
+        format_size(buffer_bytes), format_size(kMinBufferBytesPerThread), thread_count);
   }
   const auto monitoring =
       make_monitoring_options(arguments, *cluster, "gateway", format_address(address));
@@ -99,6 +125,10 @@ Result<Report> run_gateway(const Arguments& arguments) {
   options.cache = create_cache(arguments);
   // Without a health endpoint, no load balancer can notice the drain.
   const bool has_delay = monitoring->listen_address || arguments.is_specified("drain-delay");
+  const Duration drain_delay = has_delay ? arguments.get_duration("drain-delay") : 0s;
+  Duration drain_timeout = drain_delay > 0s ? kBalancedDrainTimeout : kUnbalancedDrainTimeout;
+  if (arguments.is_specified("drain-timeout"))
+    drain_timeout = arguments.get_duration("drain-timeout");
   return report_exit(
       "gateway",
       run_gateway_process({.listen_address = address,
@@ -106,9 +136,10 @@ Result<Report> run_gateway(const Arguments& arguments) {
                            .certificate = *certificate,
                            .gateway = std::move(options),
                            .monitoring = *monitoring,
-                           .drain_delay = has_delay ? arguments.get_duration("drain-delay") : 0s,
-                           .drain_timeout = arguments.get_duration("drain-timeout"),
-                           .access_log = *access_log}));
+                           .drain_delay = drain_delay,
+                           .drain_timeout = drain_timeout,
+                           .access_log = *access_log,
+                           .protocol_proxies = get_networks(arguments, "proxy-protocol-from")}));
 }
 
 }  // namespace
@@ -135,9 +166,17 @@ Commands make_gateway_commands() {
         .description = "A host name of the endpoint; BUCKET.DOMAIN addresses a bucket",
         .occurrence = Occurrence::kRepeated,
         .validate = validate_domain},
+       {.name = "proxy-protocol-from",
+        .description = "A proxy, or a network of them, whose connections begin with a PROXY header",
+        .occurrence = Occurrence::kRepeated,
+        .validate = validate_network},
+       {.name = "forwarded-for-from",
+        .description = "An HTTP proxy, or a network of them, whose X-Forwarded-For is trusted",
+        .occurrence = Occurrence::kRepeated,
+        .validate = validate_network},
        {"access-log", ValueType::kPath, "Append a JSON line for each S3 request to this file"},
-       {"buffer-memory", ValueType::kSize, "Bound on the request buffers of all threads",
-        Occurrence::kOptional, "2GiB"},
+       {"buffer-memory", ValueType::kSize,
+        "Bound on the request buffers of all threads (default: 1/4 of the memory, at most 2GiB)"},
        {.name = "cache-size",
         .description = "Bound on the object cache; 0 turns it off (default: 1/8 of the memory, "
                        "at most 8GiB)",
@@ -146,8 +185,8 @@ Commands make_gateway_commands() {
         .description = "After SIGTERM, fail /health/ready but serve for this time",
         .default_value = "5s",
         .validate = validate_drain_delay},
-       {"drain-timeout", ValueType::kDuration, "Then wait this long for the running requests",
-        Occurrence::kOptional, "20s"},
+       {"drain-timeout", ValueType::kDuration,
+        "Then wait this long for the running requests (default: 1h with a drain delay, else 20s)"},
        {"region", ValueType::kName, "The S3 region", Occurrence::kOptional, "us-east-1"}},
       run_gateway);
   command.validate = validate_encryption;

@@ -9,6 +9,7 @@
 #include "cluster/node_watcher.h"
 #include "common/log.h"
 #include "common/units.h"
+#include "http/proxy_protocol.h"
 #include "report/report.h"
 #include "rpc/shared_connections.h"
 #include "runtime/linux/linux_runtime.h"
@@ -69,6 +70,7 @@ class GatewayThread {
     pin_thread(cpu);
     const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
     std::unique_ptr<Listener> listener = runtime->adopt_listener(std::move(socket));
+    listener = create_proxy_listener(*runtime, std::move(listener), options_.protocol_proxies);
     if (options_.certificate) {
       listener = create_tls_listener(*runtime, std::move(listener), options_.certificate);
     }

@@ -16,6 +16,7 @@ struct GatewayProcessOptions {
   Duration drain_delay{};
   Duration drain_timeout{};
   std::shared_ptr<AccessLogFile> access_log;  // May be null.
+  IpNetworks protocol_proxies;                // See create_proxy_listener.
 };
 
 // Runs one Gateway per thread until SIGTERM. Then it reports that it is not ready, serves for

@@ -170,7 +170,9 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
                            : send_response(std::move(response), request->method != "HEAD");
   if (!co_await sending) co_return false;
   is_processing_request_ = false;
-  if (is_keep_alive_) co_return parser_.is_body_complete() || co_await discard_body();
+  // A close that the header has not announced would race with the client's next request.
+  if (has_announced_keep_alive_ && parser_.is_body_complete() && !has_failed_probe_) co_return true;
+  if (is_keep_alive_) co_return co_await discard_body();
   co_await send_close_message();
   if (!parser_.is_body_complete() || parser_.has_input()) co_await close_gracefully();
   co_return false;
@@ -225,6 +227,7 @@ Buffer HttpConnection::format_header(const HttpResponse& response) {
     fmt::format_to(fmt::appender(text), FMT_COMPILE("Content-Length: {}\r\n"),
                    response.content_length);
   }
+  has_announced_keep_alive_ = is_keep_alive_;
   text.append(std::string_view(is_keep_alive_ ? "\r\n" : "Connection: close\r\n\r\n"));
   return Buffer::copy_from({text.data(), text.size()});
 }
@@ -238,7 +241,11 @@ Task<bool> HttpConnection::send_response(HttpResponse response, bool has_body) {
                            handler_.find_client_traits(*request_).ignores_short_body;
   // Set in advance, because the process may die within the body.
   if (needs_reset) stream_->reset_on_close(true);
-  while (sent_size <= response.content_length && co_await send_bytes(std::move(bytes))) {
+  while (sent_size <= response.content_length) {
+    write_start_time_ = runtime_.get_time();
+    const Status status = co_await send_bytes(std::move(bytes));
+    write_start_time_ = kNoDeadline;
+    if (!status) break;
     if (sent_size == response.content_length) {
       if (needs_reset) stream_->reset_on_close(false);
       co_return true;
@@ -297,6 +304,7 @@ Task<bool> HttpConnection::discard_body() {
 Task<> HttpConnection::wait_until_sent() {
   is_processing_request_ = false;
   if (runtime_.get_time() < send_deadline_ && stream_->has_unsent_bytes()) {
+    write_start_time_ = runtime_.get_time();
     co_await close_gracefully(send_deadline_);
   }
 }

@@ -24,14 +24,18 @@ class HttpConnection : private HttpExchange {
   Task<bool> serve_request(const HttpResult<HttpRequest>& request);
   // Call before the destruction. Waits for a slow client to receive the end of its last response.
   Task<> wait_until_sent();
-  // Makes the response that has not started yet the last one.
+  // Makes the response that has not started yet the last one. It may belong to a later request.
   void disable_keep_alive() { is_keep_alive_ = false; }
   // False while the connection only waits for its client, as after a rejected request.
   bool is_processing_request() const { return is_processing_request_; }
+  bool has_partial_request() const { return parser_.has_input(); }
+  // When the pending write of a response began, or kNoDeadline if there is none.
+  TimePoint get_write_start_time() const { return write_start_time_; }
 
  private:
   Task<HttpResult<Buffer>> read_next() override;
   Address get_remote_address() const override { return stream_->get_remote_address(); }
+  std::string_view get_proxied_host() const override { return stream_->proxied_host; }
   Duration get_input_age() const override { return stream_->get_input_age(); }
   Duration get_hang_up_age() const override { return stream_->get_hang_up_age(); }
   bool detect_hang_up() override { return has_failed_probe_ || stream_->detect_hang_up(); }
@@ -58,6 +62,8 @@ class HttpConnection : private HttpExchange {
   HttpHandler& handler_;
   HttpParser parser_;
   bool is_keep_alive_ = true;
+  bool has_announced_keep_alive_ = false;  // In the header of the last response.
+  TimePoint write_start_time_ = kNoDeadline;
   bool is_stream_broken_ = false;
   bool is_continue_pending_ = false;
   bool is_processing_request_ = false;

@@ -98,7 +98,8 @@ class RequestBody {
 class HttpExchange : public RequestBody {
  public:
   virtual Address get_remote_address() const = 0;
-  // See the functions of Stream.
+  // See the members of Stream.
+  virtual std::string_view get_proxied_host() const = 0;
   virtual Duration get_input_age() const = 0;
   virtual Duration get_hang_up_age() const = 0;
   virtual bool detect_hang_up() = 0;

@@ -3,6 +3,13 @@
 #include "common/log.h"
 
 namespace dodeca {
+namespace {
+
+// A client that has just connected, or just got a response, may have its next request in transit.
+constexpr Duration kMinIdleTimeAtStop = 500ms;
+constexpr Duration kStopCheckInterval = 100ms;
+
+}  // namespace
 
 void HttpServer::Session::close() {
   unlink();
@@ -29,14 +36,32 @@ void HttpServer::disable_keep_alive() {
 Task<> HttpServer::stop(Duration timeout) {
   accept_task_.cancel_all();
   listener_.reset();
-  while (!idle_sessions_.empty()) idle_sessions_.front().close();
   disable_keep_alive();
   const TimePoint deadline = runtime_.get_time() + timeout;
-  while (connection_count_ > 0) {
-    if (!co_await session_changed_.wait_until(runtime_, deadline)) break;
+  for (TimePoint check_time; connection_count_ > 0 && runtime_.get_time() < deadline;) {
+    if (runtime_.get_time() >= check_time) {
+      close_inactive_sessions();
+      check_time = std::min(runtime_.get_time() + kStopCheckInterval, deadline);
+    }
+    co_await session_changed_.wait_until(runtime_, check_time);
   }
   session_tasks_.cancel_all();
   connection_count_ = 0;
+}
+
+void HttpServer::close_inactive_sessions() {
+  const TimePoint now = runtime_.get_time();
+  std::vector<Session*> sessions;
+  for (Session& session : idle_sessions_) {
+    if (session.idle_start_time <= now - kMinIdleTimeAtStop &&
+        !session.connection.has_partial_request())
+      sessions.push_back(&session);
+  }
+  for (Session& session : busy_sessions_) {
+    if (session.connection.get_write_start_time() <= now - kBodyTimeout)
+      sessions.push_back(&session);
+  }
+  for (Session* session : sessions) session->close();
 }
 
 Task<> HttpServer::accept_connections() {
@@ -80,6 +105,7 @@ Task<> HttpServer::serve_requests(Session& session) {
   while (true) {
     session.unlink();
     idle_sessions_.push_back(session);
+    session.idle_start_time = runtime_.get_time();
     session_changed_.notify_all();
     const std::optional<HttpResult<HttpRequest>> request =
         co_await session.connection.read_request();

@@ -19,8 +19,8 @@ class HttpServer {
   void disable_keep_alive();
   // For new connections.
   void enable_keep_alive() { is_keep_alive_enabled_ = true; }
-  // Closes the listener and the idle connections, and the others after their response or after
-  // `timeout`.
+  // Closes the listener, and each connection after its last response, once it is idle or its client
+  // has stopped reading, or after `timeout`.
   Task<> stop(Duration timeout);
 
  private:
@@ -28,12 +28,14 @@ class HttpServer {
     void close();
 
     HttpConnection connection;
+    TimePoint idle_start_time;
     Notifier closed;
     TaskScope task;
   };
 
   Task<> accept_connections();
   void close_replaceable_session();
+  void close_inactive_sessions();
   Task<> run_session(std::unique_ptr<Stream> stream);
   Task<> serve_requests(Session& session);
 

@@ -33,6 +33,11 @@ bool IpNetwork::contains(const IpAddress& other) const {
   return true;
 }
 
+bool contains_address(const IpNetworks& networks, const IpAddress& address) {
+  return std::ranges::any_of(networks,
+                             [&](const IpNetwork& entry) { return entry.contains(address); });
+}
+
 IpAddress make_ip_address(const Address& address) {
   IpAddress result = kZeroVersion4Address;
   const std::uint32_t host = htonl(address.host);

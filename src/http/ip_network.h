@@ -4,6 +4,7 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "common/address.h"
 
@@ -25,6 +26,9 @@ struct IpNetwork {
   std::size_t prefix_length = 0;  // Of the 32 or 128 bits of its version.
 };
 
+using IpNetworks = std::vector<IpNetwork>;
+
+bool contains_address(const IpNetworks& networks, const IpAddress& address);
 IpAddress make_ip_address(const Address& address);
 std::optional<IpAddress> parse_ip_address(std::string_view text);
 std::string format_ip_address(const IpAddress& address);

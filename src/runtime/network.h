@@ -59,6 +59,9 @@ class Stream {
   virtual bool has_unsent_bytes() const { return false; }
   // Whether the peer's TCP has yet to acknowledge bytes of completed writes.
   virtual bool has_unacknowledged_bytes() const { return false; }
+
+  // The IP address of the client for which the peer, a proxy, has opened the stream. May be empty.
+  std::string proxied_host;
 };
 
 class Listener {

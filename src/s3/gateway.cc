@@ -121,7 +121,7 @@ struct Gateway::Components {
         service(runtime, backend, std::move(options.region), options.max_buffered_bytes),
         server(runtime, std::move(listener), service, options.max_connection_count) {
     service.set_name(options.name);
-    service.set_encrypted(options.is_encrypted);
+    service.set_origin_options(std::move(options.origin));
     service.set_access_log(std::move(options.access_log));
     service.set_domains(std::move(options.domains));
     tasks.spawn(service.get_traffic_meter().send_reports(backend.get_connection(), options.name));

@@ -22,7 +22,7 @@ struct GatewayOptions {
   // Both limits apply to one Gateway, that is, to one thread.
   std::size_t max_connection_count = 16384;
   std::size_t max_buffered_bytes = 1 << 30;
-  bool is_encrypted = false;                  // The listener uses TLS.
+  s3::OriginOptions origin;
   std::shared_ptr<s3::AccessLog> access_log;  // Shared by the threads. May be null.
 };
 

@@ -26,8 +26,7 @@ std::string_view get_path(const HttpRequest& request) {
 }  // namespace
 
 Task<HttpResponse> S3Service::handle_request(const HttpRequest& request, HttpExchange& exchange) {
-  AccessRecord record{access_log_.get(),    runtime_, request, exchange, runtime_.get_time(),
-                      generate_request_id()};
+  AccessRecord record = begin_record(request, exchange);
   const S3Result<S3Request> s3_request = parse_s3_request(request, domains_);
   if (!s3_request) co_return reject_request(record, s3_request.error());
   record.request = &*s3_request;
@@ -57,9 +56,7 @@ Task<HttpResponse> S3Service::handle_request(const HttpRequest& request, HttpExc
 
 HttpResponse S3Service::handle_error(HttpError error, HttpExchange& exchange) {
   const HttpRequest request;
-  return reject_request(
-      {access_log_.get(), runtime_, request, exchange, runtime_.get_time(), generate_request_id()},
-      error);
+  return reject_request(begin_record(request, exchange), error);
 }
 
 ClientTraits S3Service::find_client_traits(const HttpRequest& request) const {
@@ -112,9 +109,8 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   DODECA_CO_RETURN_IF_ERROR(credentials);
   const S3Request& request = *record.request;
   if (form != nullptr) route = find_route(request);
-  const RequestOrigin origin{make_ip_address(exchange.get_remote_address()), is_encrypted_};
-  Authorizer access(backend_,
-                    {request, std::move(credentials->principal), origin, runtime_.get_wall_time()});
+  Authorizer access(backend_, {request, std::move(credentials->principal), record.origin,
+                               runtime_.get_wall_time()});
   // A deletion of the bucket changes the map or is marked in it.
   const Epoch initial_epoch = backend_.get_map()->epoch;
   DODECA_CO_RETURN_IF_ERROR(access.authorize_route(route.value_or(nullptr)));
@@ -228,8 +224,14 @@ AdmissionController* S3Service::find_admission_controller(const S3Request& reque
   return is_small_put || http.method == "DELETE" ? &write_admission_ : nullptr;
 }
 
-std::string S3Service::generate_request_id() {
-  return fmt::format(FMT_COMPILE("{:016X}"), runtime_.generate_random());
+AccessRecord S3Service::begin_record(const HttpRequest& request, const HttpExchange& exchange) {
+  return {access_log_.get(),
+          runtime_,
+          request,
+          exchange,
+          runtime_.get_time(),
+          fmt::format(FMT_COMPILE("{:016X}"), runtime_.generate_random()),
+          find_request_origin(request, exchange, origin_options_)};
 }
 
 HttpResponse S3Service::finish_response(S3Result<HttpResponse> result, std::string_view path,

@@ -21,8 +21,7 @@ class S3Service final : public HttpHandler {
   void set_domains(std::vector<std::string> domains) { domains_ = std::move(domains); }
   // Errors state it as their HostId.
   void set_name(std::string name) { name_ = std::move(name); }
-  // Declares that the connections use TLS.
-  void set_encrypted(bool is_encrypted) { is_encrypted_ = is_encrypted; }
+  void set_origin_options(OriginOptions options) { origin_options_ = std::move(options); }
   void set_access_log(std::shared_ptr<AccessLog> log) { access_log_ = std::move(log); }
   TrafficMeter& get_traffic_meter() { return traffic_meter_; }
   MemoryBudget& get_memory_budget() { return memory_budget_; }
@@ -43,7 +42,7 @@ class S3Service final : public HttpHandler {
                               WriteRequester& requester);
   Task<S3Result<Credentials>> authenticate_request(FormUpload* form, AccessRecord& record);
   AdmissionController* find_admission_controller(const S3Request& request);
-  std::string generate_request_id();
+  AccessRecord begin_record(const HttpRequest& request, const HttpExchange& exchange);
   // Answers, counts and logs a request that could not be parsed.
   HttpResponse reject_request(const AccessRecord& record, const S3Error& error);
   // Makes a failure within the body of `response` reach the logs and the metrics.
@@ -57,7 +56,7 @@ class S3Service final : public HttpHandler {
   std::string region_;
   std::string name_;
   std::vector<std::string> domains_;
-  bool is_encrypted_ = false;
+  OriginOptions origin_options_;
   std::shared_ptr<AccessLog> access_log_;  // May be null.
   MemoryBudget memory_budget_;
   AdmissionController read_admission_ = AdmissionController::create_for_reads();

@@ -2,18 +2,15 @@
 
 import contextlib
 import json
-import socket
-import subprocess
 import time
-from collections.abc import Iterator
 from pathlib import Path
-from urllib.parse import urlsplit
 
 import pytest
 
-from harness.cluster import REPOSITORY_ROOT, JsonObject, wait_until
+from harness.cluster import JsonObject, wait_until
 from support.background_command import make_log_command, read_names, start_command
 from support.firewall import Firewall
+from support.haproxy import get_address, run_haproxy
 from support.monitoring import MonitoringClient
 from support.observed_cluster import (
     EXIT_REFUSED,
@@ -25,13 +22,7 @@ from support.observed_cluster import (
 from support.recorded_load import record_load
 from support.s3_client import BUCKET, HttpClient
 
-BALANCER_ADDRESS = ("127.0.0.1", 8443)
 MAX_DETECTION_TIME_S = 5
-
-
-def get_address(cluster: ObservedCluster, gateway: str) -> str:
-    """The status names a gateway by its address."""
-    return "{host}:{port}".format(**cluster.get_process(gateway))
 
 
 def put_object(client: HttpClient) -> int:
@@ -41,39 +32,6 @@ def put_object(client: HttpClient) -> int:
 def wait_for_health_message(cluster: ObservedCluster, code: str) -> str:
     status = cluster.wait_for_status(lambda status: code in list_health_codes(status), code, 60)
     return str(next(check["message"] for check in status["health_checks"] if check["code"] == code))
-
-
-@contextlib.contextmanager
-def run_haproxy(cluster: ObservedCluster) -> Iterator[JsonObject]:
-    """Runs the packaged configuration with the addresses of the cluster's two gateways.
-
-    Yields a description of the cluster whose only endpoint is the load balancer.
-    """
-    gateways = cluster.list_processes("gateway")
-    (monitoring_port,) = {urlsplit(gateway["monitoring_url"]).port for gateway in gateways}
-    bind_address = "{}:{}".format(*BALANCER_ADDRESS)
-    config = (REPOSITORY_ROOT / "packaging/examples/haproxy.cfg").read_text()
-    for old_text, new_text in (
-        ("10.0.0.2:443", bind_address),
-        ("port 7200", f"port {monitoring_port}"),
-        ("10.0.0.5:9000", get_address(cluster, "gw1")),
-        ("10.0.0.6:9000", get_address(cluster, "gw2")),
-    ):
-        assert old_text in config
-        config = config.replace(old_text, new_text)
-    path = cluster.directory / "haproxy.cfg"
-    path.write_text(config)
-
-    def is_listening() -> bool:
-        with socket.socket() as connection:
-            return connection.connect_ex(BALANCER_ADDRESS) == 0
-
-    with subprocess.Popen(["/usr/sbin/haproxy", "-db", "-n", "100", "-f", path]) as haproxy:
-        try:
-            wait_until(is_listening, "HAProxy listens")
-            yield {**cluster.read_description(), "endpoints": [f"http://{bind_address}"]}
-        finally:
-            haproxy.kill()
 
 
 def send_on_new_connections(description: JsonObject, method: str, count: int = 10) -> set[int]:

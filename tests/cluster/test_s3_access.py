@@ -71,6 +71,56 @@ def test_certificate_is_reloaded_once_both_files_are_valid(
         assert not plain_socket.recv(KIB).startswith(b"HTTP")
 
 
+def test_renewal_that_would_break_clients_is_refused(
+    start_cluster: ClusterFactory, scratch_directory: Path
+) -> None:
+    def issue_certificate(name: str, issuer: str = "", hosts: str = "") -> str:
+        path = scratch_directory / name
+        issuer_path = scratch_directory / issuer
+        subprocess.run(
+            ["openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj", f"/CN={name}",
+             "-out", path, "-keyout", f"{path}.key",
+             *(["-CA", str(issuer_path), "-CAkey", f"{issuer_path}.key"] if issuer else []),
+             *(["-addext", f"subjectAltName={hosts}"] if hosts else [])],
+            check=True,
+            capture_output=True,
+        )
+        return path.read_text()
+
+    def install_certificate(name: str, issuer: str, hosts: str, chain: str) -> str:
+        certificate = issue_certificate(name, issuer, hosts)
+        (cluster.directory / "gateway.crt").write_text(certificate + chain)
+        (scratch_directory / f"{name}.key").replace(cluster.directory / "gateway.key")
+        return certificate
+
+    cluster = start_cluster("--https", "--groups=16")
+    gateway = cluster.get_process("gw1")
+    address = (gateway["host"], gateway["port"])
+    issue_certificate("root")
+    intermediate = issue_certificate("intermediate", "root")
+    hosts = "DNS:s3.example.org,DNS:*.s3.example.org"
+    old_certificate = install_certificate("old", "intermediate", hosts, intermediate)
+    with open(gateway["config_file"], "a") as config:
+        config.write('domain = ["s3.example.org"]\n')
+    cluster.control_processes("stop", "gw1")
+    cluster.control_processes("start", "gw1")
+
+    for new_hosts, chain, expected_message in (
+        ("DNS:other.example.org", intermediate, "not valid for host=s3.example.org"),
+        ("DNS:s3.example.org", intermediate, "not valid for host=bucket.s3.example.org"),
+        (hosts, "", "lacks an intermediate"),
+    ):
+        install_certificate("new", "intermediate", new_hosts, chain)
+
+        def has_refused_files() -> bool:
+            assert ssl.get_server_certificate(address) == old_certificate
+            return expected_message in cluster.read_log("gw1")
+
+        wait_until(has_refused_files, expected_message)
+    new_certificate = install_certificate("new", "root", hosts, "")
+    wait_until(lambda: ssl.get_server_certificate(address) == new_certificate, "it reloads")
+
+
 def test_complete_response_ends_with_close_notify(start_cluster: ClusterFactory) -> None:
     """A client of OpenSSL 3 that reads until the end of the stream otherwise gets an error."""
     description = start_cluster("--https").read_description()

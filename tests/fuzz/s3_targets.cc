@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "fuzz/fuzz_target.h"
+#include "http/proxy_protocol.h"
 #include "s3/authentication/form_policy.h"
 #include "s3/policy/policy_parser.h"
 #include "s3/request/xml.h"
@@ -230,6 +231,19 @@ Inputs make_access_policy_seeds() {
       R"({"Statement": {"Effect": "Allow", "Action": "*", "Principal": {"AWS": "arn:aws:iam:::user/a"}}})"};
 }
 
+void run_proxy_input(std::string_view input) {
+  for (std::size_t size = 0; size <= input.size();) {
+    const Result<ProxyHeader> header = parse_proxy_header(input.substr(0, size));
+    if (!header || header->missing_size == 0) break;
+    size += header->missing_size;
+  }
+}
+
+Inputs make_proxy_seeds() {
+  return {"PROXY TCP6 2001:db8::1 ::1 5000 443\r\n",
+          decode_hex("0d0a0d0a000d0a515549540a2111000cc00002010a000002138801bb").value()};
+}
+
 void run_xml_input(std::string_view input) { std::ignore = s3::parse_xml(input, "Delete"); }
 
 Inputs make_xml_seeds() { return {std::string(kDeleteDocument)}; }
@@ -239,6 +253,7 @@ Inputs make_xml_seeds() { return {std::string(kDeleteDocument)}; }
 FuzzTargets make_s3_targets() {
   return {{"access_policy", make_access_policy_seeds, run_access_policy_input},
           {"http_and_signature", make_http_seeds, run_http_input},
+          {"proxy_header", make_proxy_seeds, run_proxy_input},
           {"s3_operations", make_operation_seeds, run_operation_input},
           {"aws_chunked", make_chunked_seeds, run_chunked_input},
           {"form", make_form_seeds, run_form_input},

@@ -5,6 +5,7 @@
 #include "map/id_ranges.h"
 #include "map/owner_count.h"
 #include "monitor/recovery/recovered_state.h"
+#include "protocol/bucket_protocol.h"
 
 namespace dodeca {
 namespace {
@@ -16,7 +17,6 @@ constexpr int kTargetDurableCount = kConfirmationQuorum + 2;
 constexpr Duration kSurveyInterval = 1s;
 constexpr Duration kCheckInterval = 25ms;
 constexpr Duration kConfirmationTimeout = 2s;
-constexpr Duration kPersistenceTimeout = 5s;
 
 // `nodes` names those that have the other history, if any are known.
 Failure make_lost_state_error(std::string_view cause, std::string_view nodes = "") {
@@ -135,7 +135,7 @@ Task<> HistoryVerifier::survey_node(NodeId node) {
 
 Status HistoryVerifier::check_caller(const MapIdentity& caller_map) {
   if (caller_map.placement_id != kNoPlacement && context_.check_leadership()) {
-    missing_placement_expiry_time_ = context_.get_time() + kPersistenceTimeout;
+    missing_placement_expiry_time_ = context_.get_time() + kMaxPersistenceTime;
   }
   DODECA_RETURN_IF_ERROR(check_history());
   const Status status = check_ancestor(context_.map, caller_map);
@@ -288,7 +288,7 @@ Task<Status> HistoryVerifier::wait_for_map_delivery() {
 Task<Status> HistoryVerifier::persist_map_on_nodes() {
   if (context_.map.header.placement_state != PlacementState::kActive) co_return {};
   const Epoch epoch = required_durable_epoch_ = context_.map.epoch;
-  const TimePoint deadline = context_.get_time() + kPersistenceTimeout;
+  const TimePoint deadline = context_.get_time() + kMaxPersistenceTime;
   OwnerCountRange counts;
   do {
     co_await context_.runtime.sleep_for(kCheckInterval);

@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "common/log.h"
+#include "runtime/linux/certificate_renewal.h"
 #include "runtime/linux/pem_file.h"
 
 namespace dodeca {
@@ -77,13 +78,14 @@ bool is_valid_now(const ServerCertificate::Context& context) {
 
 }  // namespace
 
-Result<std::shared_ptr<ServerCertificate>> ServerCertificate::load(std::filesystem::path chain_path,
-                                                                   std::filesystem::path key_path,
-                                                                   TlsVersion min_version) {
+Result<std::shared_ptr<ServerCertificate>> ServerCertificate::load(
+    std::filesystem::path chain_path, std::filesystem::path key_path, TlsVersion min_version,
+    std::vector<std::string> domains) {
   auto certificate = std::make_shared<ServerCertificate>();
   certificate->chain_path_ = std::move(chain_path);
   certificate->key_path_ = std::move(key_path);
   certificate->min_version_ = min_version;
+  certificate->domains_ = std::move(domains);
   DODECA_RETURN_IF_ERROR(certificate->reload_if_changed());
   return certificate;
 }
@@ -116,6 +118,15 @@ Status ServerCertificate::reload_if_changed() {
     return make_error(ErrorCode::kInvalidArgument,
                       "tls_certificate={} has a certificate that has expired or is not valid yet",
                       chain_path_.native());
+  }
+  // A certificate that has expired serves no client, so any other is at least as good.
+  if (const Status status = context_ && is_valid_now(context_)
+                                ? check_renewal(*context_, **context, domains_)
+                                : Status();
+      !status) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "tls_certificate={} {}; to use it anyway, restart the process",
+                      chain_path_.native(), status.error().message);
   }
   context_ = std::move(*context);
   file_versions_ = versions;

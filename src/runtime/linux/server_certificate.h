@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "common/result.h"
 #include "common/time.h"
@@ -18,9 +19,11 @@ class ServerCertificate {
  public:
   using Context = std::shared_ptr<SSL_CTX>;
 
+  // A renewal must keep covering those of `domains` and of their subdomains that are covered.
   static Result<std::shared_ptr<ServerCertificate>> load(std::filesystem::path chain_path,
                                                          std::filesystem::path key_path,
-                                                         TlsVersion min_version = TlsVersion::k12);
+                                                         TlsVersion min_version = TlsVersion::k12,
+                                                         std::vector<std::string> domains = {});
 
   // Returns the context for a new connection. At most once per second, it first reloads the files
   // if they have changed. While they are invalid, the previous certificate stays in use.
@@ -34,6 +37,7 @@ class ServerCertificate {
   std::filesystem::path chain_path_;
   std::filesystem::path key_path_;
   TlsVersion min_version_ = TlsVersion::k12;
+  std::vector<std::string> domains_;
   std::mutex mutex_;
   Context context_;
   std::string file_versions_;  // Of `context_`.

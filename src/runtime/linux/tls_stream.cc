@@ -316,9 +316,12 @@ class TlsListener final : public Listener {
     thread_local ReceiveBuffer receive_buffer;
     Result<std::unique_ptr<Stream>> transport = co_await listener_->accept();
     DODECA_CO_RETURN_IF_ERROR(transport);
-    co_return std::make_unique<TlsStream>(runtime_, receive_buffer, std::move(*transport),
-                                          TlsRole::kServer,
-                                          certificate_->get_context(runtime_.get_time()).get(), "");
+    std::string proxied_host = (*transport)->proxied_host;
+    auto stream = std::make_unique<TlsStream>(
+        runtime_, receive_buffer, std::move(*transport), TlsRole::kServer,
+        certificate_->get_context(runtime_.get_time()).get(), "");
+    stream->proxied_host = std::move(proxied_host);
+    co_return stream;
   }
 
   Address get_address() const override { return listener_->get_address(); }

@@ -18,10 +18,4 @@ struct Principal {
   std::shared_ptr<const Policy> session_policy;
 };
 
-// Where a request comes from, behind any trusted proxy.
-struct RequestOrigin {
-  IpAddress address;
-  bool is_encrypted = false;
-};
-
 }  // namespace dodeca::s3

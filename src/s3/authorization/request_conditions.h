@@ -3,6 +3,7 @@
 #include "s3/authorization/access_request.h"
 #include "s3/authorization/principal.h"
 #include "s3/request/object_metadata.h"
+#include "s3/request/request_origin.h"
 
 namespace dodeca::s3 {
 

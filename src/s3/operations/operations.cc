@@ -11,8 +11,7 @@ constexpr Duration kMaxBucketWriteAge = 2s;
 }  // namespace
 
 ChangeOrigin OperationContext::get_origin() const {
-  const std::string address = format_address(exchange.get_remote_address());
-  return {fmt::format("{}@{}", record.access_key_id, address.substr(0, address.rfind(':')))};
+  return {fmt::format("{}@{}", record.access_key_id, format_ip_address(record.origin.address))};
 }
 
 S3Status OperationContext::check_client_waits() const {

@@ -35,6 +35,7 @@ Line describe_request(const AccessRecord& record, std::string_view operation,
   Line line = begin_line(record.runtime.get_wall_time());
   line["request_id"] = record.request_id;
   line["address"] = format_address(record.exchange.get_remote_address());
+  line["client"] = format_ip_address(record.origin.address);
   set_text(line, "forwarded_for", record.http.find_header("x-forwarded-for").value_or(""));
   set_text(line, "access_key", record.access_key_id);
   line["authenticated"] = record.is_authenticated;

@@ -2,6 +2,7 @@
 
 // The lines of the access log: one JSON object per request, and one per key of a DeleteObjects.
 
+#include "s3/request/request_origin.h"
 #include "s3/request/s3_request.h"
 
 namespace dodeca::s3 {
@@ -26,6 +27,7 @@ struct AccessRecord {
   const HttpExchange& exchange;
   TimePoint start_time;
   std::string request_id;
+  RequestOrigin origin;
   const S3Request* request = nullptr;  // Null if the target is invalid.
   std::string_view access_key_id;      // As the request states it.
   bool is_authenticated = false;

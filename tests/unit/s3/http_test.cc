@@ -185,6 +185,22 @@ TEST_F(HttpTest, StopFinishesRunningRequestsUntilItsTimeout) {
   EXPECT_TRUE(stalled_connection.wait_for_close(2s));
 }
 
+TEST_F(HttpTest, StopServesTheRequestThatAnEarlierHeaderHasInvited) {
+  put_object("a", std::string(4 << 20, 'a'));
+  TestConnection connection = open_connection();
+  TestConnection paused_connection = open_connection();
+  for (TestConnection* each : {&connection, &paused_connection})
+    ASSERT_TRUE(each->send_bytes(format_request({"GET", "/bucket/a"})));
+  simulator_.run_for(1s);
+  server_process_.spawn(server_.stop(1h));
+  simulator_.run_for(50s);
+  EXPECT_FALSE(connection.read_response().headers.contains("connection"));
+  ASSERT_TRUE(connection.send_bytes(format_request({"PUT", "/bucket/b"})));
+  EXPECT_EQ(connection.read_response().headers["connection"], "close");
+  simulator_.run_for(11s);
+  EXPECT_EQ(server_.get_connection_count(), 0);
+}
+
 TEST_F(HttpTest, DownloadFollowsTheClientAndClosesOnFailure) {
   put_object("a", std::string(4 << 20, 'a'));
   TestConnection connection = open_connection();

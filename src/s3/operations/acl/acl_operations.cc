@@ -163,8 +163,9 @@ OperationTask put_object_acl(OperationContext& context) {
     set_acl(*acl, attributes.metadata);
     return true;
   };
+  // Of two concurrent revisions of kind kTags, one replaces the other.
   DODECA_CO_RETURN_IF_ERROR(co_await context.get_object_client().revise_version(
-      std::move(*record), RevisionKind::kTags, update, &context.requester));
+      std::move(*record), RevisionKind::kMetadata, update, &context.requester));
   co_return HttpResponse(200);
 }
 

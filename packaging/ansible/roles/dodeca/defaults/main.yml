@@ -10,6 +10,7 @@ dodeca_luks_key_file: ""
 dodeca_monitoring_certificate: ""
 dodeca_monitoring_key: ""
 # Further keys of gateway.toml. A gateway needs tls_certificate and tls_key, or allow_plain_http: true.
+# Behind the example HAProxy, it also needs proxy_protocol_from.
 dodeca_gateway_settings: {}
 
 # Of each machine.

@@ -1,11 +1,11 @@
-#include "daemon/memory_limit.h"
+#include "daemon/resource_limits.h"
 
 #include "scratch_directory.h"
 
 namespace dodeca {
 namespace {
 
-class MemoryLimitTest : public ScratchDirectoryTest {
+class ResourceLimitsTest : public ScratchDirectoryTest {
  protected:
   void create_file(const std::filesystem::path& name, std::string_view content) {
     std::filesystem::create_directories(directory_ / name.parent_path());
@@ -13,7 +13,7 @@ class MemoryLimitTest : public ScratchDirectoryTest {
   }
 };
 
-TEST_F(MemoryLimitTest, IsThePhysicalMemoryWithoutALimit) {
+TEST_F(ResourceLimitsTest, IsThePhysicalMemoryWithoutALimit) {
   const std::uint64_t physical_bytes = get_memory_limit(directory_);
   EXPECT_GT(physical_bytes, 64 << 20);
   create_file("proc/self/cgroup", "0::/\n");
@@ -21,17 +21,29 @@ TEST_F(MemoryLimitTest, IsThePhysicalMemoryWithoutALimit) {
   EXPECT_EQ(get_memory_limit(directory_), physical_bytes);
 }
 
-TEST_F(MemoryLimitTest, IsTheLowestLimitOfTheAncestors) {
+TEST_F(ResourceLimitsTest, IsTheLowestLimitOfTheAncestors) {
   create_file("proc/self/cgroup", "0::/system.slice/gateway.service\n");
   create_file("sys/fs/cgroup/system.slice/gateway.service/memory.max", "3000\n");
   create_file("sys/fs/cgroup/system.slice/memory.max", "2000\n");
   EXPECT_EQ(get_memory_limit(directory_), 2000);
 }
 
-TEST_F(MemoryLimitTest, ReadsTheVersion1GroupOfAContainer) {
+TEST_F(ResourceLimitsTest, ReadsTheVersion1GroupOfAContainer) {
   create_file("proc/self/cgroup", "5:cpu:/docker/1\n4:memory:/docker/1\n0::/\n");
   create_file("sys/fs/cgroup/memory/memory.limit_in_bytes", "1000\n");
   EXPECT_EQ(get_memory_limit(directory_), 1000);
+}
+
+TEST_F(ResourceLimitsTest, RoundsTheCpuQuotaUp) {
+  create_file("proc/self/cgroup", "5:cpu,cpuacct:/docker/1\n0::/a\n");
+  create_file("sys/fs/cgroup/cpu.max", "max 100000\n");
+  create_file("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_quota_us", "-1\n");
+  create_file("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_period_us", "100000\n");
+  EXPECT_EQ(get_cpu_limit(directory_), UINT32_MAX);
+  create_file("sys/fs/cgroup/a/cpu.max", "250000 100000\n");
+  EXPECT_EQ(get_cpu_limit(directory_), 3);
+  create_file("sys/fs/cgroup/cpu,cpuacct/cpu.cfs_quota_us", "50000\n");
+  EXPECT_EQ(get_cpu_limit(directory_), 1);
 }
 
 }  // namespace
