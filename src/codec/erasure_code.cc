@@ -96,11 +96,18 @@ Buffer get_padded_slice(const Buffer& data, std::size_t offset, std::size_t leng
 std::array<Block, kSlotCount> encode_row(const BlobId& blob, RowIndex row, const Buffer& data) {
   DODECA_CHECK(!data.empty() && data.size() <= kRowSize);
   const std::size_t block_size = get_block_size(data.size());
-  std::array<Buffer, kSlotCount> block_data;
+  std::array<Buffer, kDataSlotCount> blocks;
   for (int slot = 0; slot < kDataSlotCount; ++slot) {
-    block_data[slot] = get_padded_slice(data, slot * block_size, block_size);
+    blocks[slot] = get_padded_slice(data, slot * block_size, block_size);
   }
-  compute_blocks(block_data, block_size, kDataSlots, SlotSet::make_full() - kDataSlots);
+  return encode_data_blocks(blob, row, std::move(blocks));
+}
+
+std::array<Block, kSlotCount> encode_data_blocks(const BlobId& blob, RowIndex row,
+                                                 std::array<Buffer, kDataSlotCount> data) {
+  std::array<Buffer, kSlotCount> block_data;
+  std::ranges::move(data, block_data.begin());
+  compute_blocks(block_data, block_data[0].size(), kDataSlots, SlotSet::make_full() - kDataSlots);
 
   std::array<std::uint32_t, kSlotCount> checksums{};
   for (int slot = 0; slot < kSlotCount; ++slot) {

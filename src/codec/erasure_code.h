@@ -2,7 +2,7 @@
 
 // A blob is cut into rows of kRowSize bytes; the last row may be shorter. A row is cut into 8 data
 // blocks of equal size, zero-padded by at most 7 bytes, from which 4 parity blocks are computed.
-// The piece of a slot is its block of every row.
+// The piece of a slot is its block of every row. layout.h says which bytes a row has.
 
 #include <algorithm>
 #include <array>
@@ -48,6 +48,9 @@ constexpr std::uint64_t get_piece_size(std::uint64_t blob_size) {
 
 // Requires: data.size() is in [1, kRowSize]. Unpadded data blocks are slices of `data`.
 std::array<Block, kSlotCount> encode_row(const BlobId& blob, RowIndex row, const Buffer& data);
+// Requires: the elements of `data` have one size, in [1, kMaxBlockSize].
+std::array<Block, kSlotCount> encode_data_blocks(const BlobId& blob, RowIndex row,
+                                                 std::array<Buffer, kDataSlotCount> data);
 
 // Returns whether `block` is, by its checksum, the block of `blob` for `slot` and block.row.
 bool verify_block(const BlobId& blob, SlotIndex slot, const Block& block);

@@ -41,6 +41,9 @@ class ObjectWriter {
  public:
   virtual ~ObjectWriter() = default;
 
+  // May precede the first append. The writer then buffers one stripe of `layout`, which it ignores
+  // below feature version 4, and refuses bytes beyond `expected_size`.
+  virtual void select_layout(BlobLayout layout, std::uint64_t expected_size) = 0;
   // Appends bytes to the object. Suspends while too many bytes are in flight.
   virtual Task<Status> append(Buffer data) = 0;
   // Saves the object. After an error, the write may still take effect, whole.

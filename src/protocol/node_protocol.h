@@ -198,6 +198,9 @@ struct GetBlocksRequest {
   // The holder may send cached blocks without reading them. If one is corrupt, the requester asks
   // for it again without this flag, which makes the holder discard and repair it.
   bool accepts_stored_runs = false;
+  // The requester will ask for this many rows from `first_row` on, so a holder that has to ask its
+  // disk reads them at once. At most kMaxStripeRowCount.
+  RowIndex prefetch_row_count = 0;
 };
 
 inline constexpr Duration kBlobRetention = 30s;

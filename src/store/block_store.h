@@ -42,6 +42,9 @@ class BlockStore {
                                                RowIndex row_count) {
     return read_blocks(shard, blob, first_row, row_count, kNoDeadline);
   }
+  // Brings `rows` into the page cache with as few disk requests as their extents allow. Meanwhile
+  // read_blocks waits for it, instead of seeking to the same rows. That also reports any failure.
+  virtual Task<> prefetch_blocks(ShardId shard, BlobRows rows, TimePoint deadline) = 0;
   // Like read_blocks, but returns the blocks unverified, as results of File::map_cached_range. The
   // result is empty unless all requested rows are present and cached.
   virtual std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,

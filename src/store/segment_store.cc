@@ -235,6 +235,9 @@ Result<ExtentList> SegmentStore::begin_read(ShardId shard, BlobId blob, RowIndex
 Task<Result<std::vector<Block>>> SegmentStore::read_blocks(ShardId shard, BlobId blob,
                                                            RowIndex first_row, RowIndex row_count,
                                                            TimePoint deadline) {
+  while (prefetches_.contains_row(blob, first_row) &&
+         co_await prefetches_.finished.wait_until(context_.runtime, deadline)) {
+  }
   Result<ExtentList> extents = co_await run_lookups_before(
       context_.runtime, deadline, [&] { return begin_read(shard, blob, first_row, row_count); });
   DODECA_CO_RETURN_IF_ERROR(extents);

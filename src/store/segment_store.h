@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/log/prefetch_tracker.h"
 #include "store/quarantine_rechecker.h"
 #include "store/space/admission_queue.h"
 
@@ -64,6 +65,7 @@ class SegmentStore final : public Store, private LogListener {
   Task<Result<std::vector<Block>>> read_blocks(ShardId shard, BlobId blob, RowIndex first_row,
                                                RowIndex row_count, TimePoint deadline) override;
 
+  Task<> prefetch_blocks(ShardId shard, BlobRows rows, TimePoint deadline) override;
   std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,
                                            RowIndex row_count) override;
   Task<Result<std::vector<std::vector<Block>>>> read_block_ranges(
@@ -153,6 +155,7 @@ class SegmentStore final : public Store, private LogListener {
   WriteJournal journal_{context_.directory, context_.files};
   std::optional<LogWriter> log_;
   std::optional<AdmissionQueue> admission_;
+  PrefetchTracker prefetches_;
   QuarantineRechecker rechecker_{context_};
   bool is_closed_ = false;
   std::uint64_t other_read_error_count_ = 0;                // See record_read_error.

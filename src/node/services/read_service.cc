@@ -39,6 +39,8 @@ std::optional<FirstRows> find_first_rows(const WriteRecord& record, const ReadRe
       const ReadPlan plan = get_layout(blob.layout)
                                 .plan_read(blob.size, interval,
                                            std::min(request.max_row_count, kMaxBlocksPerMessage));
+      // Its owner would delay the quorum by the read of its disk.
+      if (plan.slot) break;
       return FirstRows{{blob, plan.first_row, plan.row_count},
                        is_small_range_of_other_slots(blob, interval, request.header.shard.slot)};
     }
@@ -113,6 +115,12 @@ Task<Result<GetBlocksResponse>> ReadService::handle_request(const GetBlocksReque
     std::vector<StoredRun> runs = node_.store.map_cached_blocks(
         request.header.shard, request.blob, request.first_row, request.row_count);
     if (!runs.empty()) co_return GetBlocksResponse{.stored_runs = std::move(runs)};
+  }
+  if (request.prefetch_row_count > 0) {
+    co_await node_.store.prefetch_blocks(
+        request.header.shard,
+        {request.blob, request.first_row, std::min(request.prefetch_row_count, kMaxStripeRowCount)},
+        deadline);
   }
   auto blocks = co_await node_.store.read_blocks(request.header.shard, request.blob,
                                                  request.first_row, request.row_count, deadline);

@@ -12,6 +12,9 @@ class CachingWriter final : public ObjectWriter {
                 Requester* requester)
       : cache_(cache), write_(connection, std::move(key), requester) {}
 
+  void select_layout(BlobLayout layout, std::uint64_t expected_size) override {
+    write_.select_layout(layout, expected_size);
+  }
   Task<Status> append(Buffer data) override;
   Task<Status> commit(ObjectAttributes attributes) override;
   const Version& get_version() const override { return write_.get_version(); }

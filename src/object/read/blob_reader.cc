@@ -1,5 +1,7 @@
 #include "object/read/blob_reader.h"
 
+#include "object/read/run_fetch.h"
+
 namespace dodeca {
 namespace {
 
@@ -7,6 +9,8 @@ namespace {
 constexpr RowIndex kFirstRowCount = 2;
 // A caller reserves this much before it knows the size of the object.
 constexpr std::size_t kCallerReservationSize = 128 << 10;
+// Players ask for the whole rest of a video, and often abandon that after its first bytes.
+constexpr std::uint64_t kMaxPrefetchedRangeSize = 32 << 20;
 
 std::size_t count_block_bytes(const std::vector<Block>& blocks) {
   std::size_t byte_count = 0;
@@ -55,7 +59,12 @@ Task<Result<BufferChain>> BlobReader::fetch_first_bytes(const WriteRecord& recor
                                                         bool requires_full_stripe,
                                                         bool should_cache_rows) {
   const RowIndex row_count = std::max<RowIndex>(get_first_row_count(range_), 1);
-  RowFetch fetch(context_, find_first_extent(record, interval, row_count), requires_full_stripe);
+  BlobExtent extent = find_first_extent(record, interval, row_count);
+  const ReadPlan plan = extent.plan_read(row_count);
+  if (plan.slot && !requires_full_stripe)
+    co_return co_await fetch_first_run(record.key, extent, interval, should_cache_rows);
+  extent.interval = plan.interval;
+  RowFetch fetch(context_, extent, requires_full_stripe);
   fetch.limit_memory(reservation_, context_.connection.get_runtime().get_time() + kRetryTimeout);
   for (int slot = 0; slot < kSlotCount; ++slot) {
     fetch.add_blocks(route_, slot, blocks_[slot]);
@@ -66,6 +75,32 @@ Task<Result<BufferChain>> BlobReader::fetch_first_bytes(const WriteRecord& recor
   }
   if (should_cache_rows) fetch.fill_cache();
   co_return fetch.decode_extent();
+}
+
+Task<Result<BufferChain>> BlobReader::fetch_first_run(const ObjectKey& key, BlobExtent extent,
+                                                      ByteInterval interval,
+                                                      bool should_cache_rows) {
+  for (int slot = 0; slot < kSlotCount; ++slot) discard_blocks(slot);
+  const std::uint64_t begin = extent.interval.begin;
+  const std::uint64_t length = interval.end - interval.begin;
+  const std::uint64_t prefetch_size = length > kMaxPrefetchedRangeSize ? extent.get_size() : length;
+  const ReadPlan prefetch =
+      BlobExtent{extent.blob, {begin, begin + prefetch_size}}.plan_read(kMaxStripeRowCount);
+  prefetch_end_ = interval.begin + (prefetch.interval.end - begin);
+  // The cache takes only whole rows, so the next batch begins with one.
+  std::uint64_t& end = extent.interval.end;
+  if (prefetch.interval.end < end) {
+    const std::uint64_t row_offset = prefetch.interval.end / kRowSize * kRowSize;
+    end = row_offset > begin ? row_offset : prefetch.interval.end;
+  }
+  if (!reservation_.try_grow(extent.get_block_bytes()))
+    extent.interval = extent.plan_read(kCallerReservationSize / kMaxBlockSize).interval;
+  RunFetch fetch(context_, key, extent, prefetch.row_count);
+  fetch.record_latency();
+  Result<BufferChain> bytes = co_await fetch.read_next(
+      reservation_, context_.connection.get_runtime().get_time() + kRetryTimeout);
+  if (bytes && should_cache_rows) fill_cache_from_bytes(context_, extent, *bytes);
+  co_return bytes;
 }
 
 }  // namespace dodeca

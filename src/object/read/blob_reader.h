@@ -22,16 +22,21 @@ class BlobReader {
   // Returns a non-empty prefix of `interval` of `record`. For `requires_full_stripe`, see RowFetch.
   Task<Result<BufferChain>> fetch_first_bytes(const WriteRecord& record, ByteInterval interval,
                                               bool requires_full_stripe, bool should_cache_rows);
+  // The end of the bytes, in the object, that the owners have been asked to prefetch.
+  std::uint64_t get_prefetch_end() const { return prefetch_end_; }
   // The result covers the fetched bytes.
   BlockReservation take_reservation() { return std::move(reservation_); }
 
  private:
   bool try_reserve_blocks(const std::vector<Block>& blocks);
+  Task<Result<BufferChain>> fetch_first_run(const ObjectKey& key, BlobExtent extent,
+                                            ByteInterval interval, bool should_cache_rows);
 
   ReadContext& context_;
   const GroupRoute& route_;
   ByteRange range_;
   BlockReservation reservation_;
+  std::uint64_t prefetch_end_ = 0;
   std::array<std::vector<Block>, kSlotCount> blocks_;
 };
 

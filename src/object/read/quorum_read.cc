@@ -59,6 +59,7 @@ Task<Result<ReadResult>> ReadAttempt::run(SlotSet initial_slots) {
   }
   result.record = std::move(*record);
   result.reservation = blob_reader_.take_reservation();
+  result.prefetch_end = blob_reader_.get_prefetch_end();
   co_return result;
 }
 

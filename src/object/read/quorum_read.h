@@ -7,9 +7,10 @@ namespace dodeca {
 
 struct ReadResult {
   WriteRecord record;
-  ByteInterval interval;         // The requested range, clipped to the object.
-  BufferChain first_bytes;       // A prefix of `interval`, which is empty only if that is.
-  BlockReservation reservation;  // Covers `first_bytes`.
+  ByteInterval interval;           // The requested range, clipped to the object.
+  BufferChain first_bytes;         // A prefix of `interval`, which is empty only if that is.
+  BlockReservation reservation;    // Covers `first_bytes`.
+  std::uint64_t prefetch_end = 0;  // See BlobReader.
 };
 
 struct ReadParameters {

@@ -11,7 +11,14 @@ BlobExtent find_first_extent(const WriteRecord& record, ByteInterval interval,
   for (; interval.begin >= blob->size; ++blob) {
     interval = {interval.begin - blob->size, interval.end - blob->size};
   }
-  return {*blob, get_layout(blob->layout).plan_read(blob->size, interval, max_row_count).interval};
+  return {*blob, get_layout({}).plan_read(blob->size, interval, max_row_count).interval};
+}
+
+bool is_holder_answering(ClusterConnection& connection, const Holder& holder) {
+  // A node that only waits for its disk answers the ping that follows 200 ms of silence.
+  constexpr Duration kMaxSilence = 300ms;
+  return holder.is_up &&
+         connection.get_rpc_client().get_unresponsive_duration(holder.address) < kMaxSilence;
 }
 
 RowFetch::RowFetch(ReadContext& context, BlobExtent extent, bool requires_full_stripe)
@@ -20,7 +27,9 @@ RowFetch::RowFetch(ReadContext& context, BlobExtent extent, bool requires_full_s
       blob_size_(extent.blob.size),
       layout_(get_layout(extent.blob.layout)),
       requires_full_stripe_(requires_full_stripe) {
-  const ReadPlan plan = layout_.plan_read(blob_size_, extent.interval, get_row_count(blob_size_));
+  const ReadPlan plan = extent.plan_read(get_row_count(blob_size_));
+  DODECA_CHECK(plan.interval == extent.interval);
+  is_run_ = plan.slot.has_value();
   rows_.resize(plan.row_count);
   for (RowIndex index = plan.first_row; Row & row : rows_) {
     static_cast<RowReadPlan&>(row) = layout_.plan_row_read(blob_size_, plan, index);
@@ -52,12 +61,14 @@ void RowFetch::add_blocks(const GroupRoute& route, HolderIndex holder, std::vect
 
 Future<Result<GetBlocksResponse>> RowFetch::request_blocks(const GroupRoute& route,
                                                            HolderIndex holder,
-                                                           bool accepts_stored_runs) {
+                                                           bool accepts_stored_runs,
+                                                           RowIndex prefetch_row_count) {
   const GetBlocksRequest request{.header = route.make_header(holder),
                                  .blob = blob_,
                                  .first_row = rows_.front().index,
                                  .row_count = static_cast<RowIndex>(rows_.size()),
-                                 .accepts_stored_runs = accepts_stored_runs};
+                                 .accepts_stored_runs = accepts_stored_runs,
+                                 .prefetch_row_count = prefetch_row_count};
   return context_.connection.get_rpc_client().call(route.holders[holder].address, request,
                                                    kReadRequestTimeout);
 }
@@ -101,6 +112,24 @@ Task<Status> RowFetch::fetch_missing_blocks(const ObjectKey& key, bool asks_all_
   co_return {};
 }
 
+Task<Status> RowFetch::fetch_blocks(const ObjectKey& key) {
+  if (co_await fetch_missing_blocks(key, false)) co_return {};
+  // A block can be absent on an owner that is asked before its copy arrives, and then on a previous
+  // holder that is asked after its release.
+  co_return co_await fetch_missing_blocks(key, true);
+}
+
+Task<Status> RowFetch::fetch_from_holder(const GroupRoute& route, HolderIndex holder) {
+  Result<GetBlocksResponse> response =
+      co_await request_blocks(route, holder, /*accepts_stored_runs=*/true, prefetch_row_count_);
+  DODECA_CO_RETURN_IF_ERROR(response);
+  append_stored_blocks(response->stored_runs, response->blocks);
+  add_blocks(route, holder, response->blocks);
+  if (is_complete()) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "slot={} lacks blocks from row={} on",
+                       route.get_holder_slot(holder), rows_.front().index);
+}
+
 Task<Status> RowFetch::run_round(const GroupRoute& route, bool asks_all_holders,
                                  TimePoint deadline) {
   ClusterConnection& connection = context_.connection;
@@ -111,15 +140,28 @@ Task<Status> RowFetch::run_round(const GroupRoute& route, bool asks_all_holders,
       .retry_deadline = deadline};
   const SlotSet responsive_slots = get_responsive_slots(connection, route, kStalledDuration);
   const SlotSet direct_slots = get_missing_required_slots();
-  const bool is_direct = !asks_all_holders && !requires_full_stripe_ &&
-                         (direct_slots - (route.available_slots & responsive_slots)).empty();
+  const SlotSet preferred_slots = (route.available_slots & responsive_slots) - avoided_slots_;
+  const bool is_direct =
+      !asks_all_holders && !requires_full_stripe_ && (direct_slots - preferred_slots).empty();
   if (is_direct) options.initial_slots = direct_slots;
+  // Successive fetches of a run choose the same sources, which have prefetched it.
+  const SlotSet source_slots = route.available_slots - avoided_slots_ - options.accepted_slots;
+  for (int slot = 0; slot < kSlotCount && !avoided_slots_.empty(); ++slot) {
+    if (source_slots.contains(slot) && options.initial_slots.size() < get_missing_count(true) &&
+        is_holder_answering(connection, route.holders[slot])) {
+      options.initial_slots.insert(slot);
+    }
+  }
   if (asks_all_holders) options.initial_slots = responsive_slots - options.accepted_slots;
   options.get_missing_count = [this, is_direct](bool is_degraded) {
     return lacks_memory_ ? 0 : get_missing_count(is_degraded || !is_direct);
   };
-  const auto send = [this, &route, asks_all_holders](HolderIndex holder) {
-    return request_blocks(route, holder, /*accepts_stored_runs=*/!asks_all_holders);
+  const auto send = [this, &route, asks_all_holders,
+                     initial_slots = options.initial_slots](HolderIndex holder) {
+    const bool prefetches =
+        !asks_all_holders && holder < kSlotCount && initial_slots.contains(holder);
+    return request_blocks(route, holder, /*accepts_stored_runs=*/!asks_all_holders,
+                          prefetches ? prefetch_row_count_ : 0);
   };
   const auto handle = [this, &route](HolderIndex holder, GetBlocksResponse& response) {
     const SlotIndex slot = route.get_holder_slot(holder);
@@ -148,7 +190,7 @@ Result<BufferChain> RowFetch::decode_extent() {
 void RowFetch::fill_cache() {
   constexpr SlotSet kDataSlots{(1 << kDataSlotCount) - 1};
   for (Row& row : rows_) {
-    if (!context_.cache || row.present_slots.size() < min_piece_count_ ||
+    if (!context_.cache || is_run_ || row.present_slots.size() < min_piece_count_ ||
         !context_.cache->admit_row({blob_, blob_size_}, row.index) ||
         !layout_.reconstruct_row(blob_, row.blocks, kDataSlots)) {
       continue;

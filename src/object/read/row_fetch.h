@@ -21,6 +21,8 @@ struct ReadContext {
   VersionValidator validator{connection};
   HedgePolicy first_round_policy{3ms, 15ms};
   HedgePolicy batch_policy{10ms, 100ms};
+  // The hedge of a run asks 8 owners, and a busy hard disk has several runs of 50 ms in its queue.
+  HedgePolicy run_policy{20ms, 1s};
   BlobListCache blob_lists;
   // By the id of a chosen acceptance, which may list 10,000 blobs: the upload that its last write
   // completes.
@@ -37,17 +39,29 @@ struct BlobExtent {
   ByteInterval interval;
 
   std::uint64_t get_size() const { return interval.end - interval.begin; }
+  // Returns the size of the whole blocks that hold the bytes.
+  std::uint64_t get_block_bytes() const {
+    return ((interval.end - 1) / kMaxBlockSize - interval.begin / kMaxBlockSize + 1) *
+           kMaxBlockSize;
+  }
+  ReadPlan plan_read(RowIndex max_row_count) const {
+    return get_layout(blob.layout).plan_read(blob.size, interval, max_row_count);
+  }
 };
 
 // Returns the longest prefix of `interval`, in object offsets, that lies in `max_row_count` rows of
-// one blob. Requires: `interval` is not empty and lies in the object.
+// one blob, counted as in layout 0. Requires: `interval` is not empty and lies in the object.
 BlobExtent find_first_extent(const WriteRecord& record, ByteInterval interval,
                              RowIndex max_row_count);
+
+// Returns whether a reader of a run should wait for `holder`, instead of reading 8 times the bytes.
+bool is_holder_answering(ClusterConnection& connection, const Holder& holder);
 
 // Collects verified blocks until the bytes of one extent can be decoded.
 class RowFetch {
  public:
   // If `requires_full_stripe` is set, each row needs 8 blocks even if fewer hold the extent.
+  // Requires: one ReadPlan covers `extent`.
   RowFetch(ReadContext& context, BlobExtent extent, bool requires_full_stripe = false);
 
   // Bounds the blocks that it holds by `reservation`, which must outlive it. fetch_missing_blocks
@@ -56,6 +70,10 @@ class RowFetch {
     reservation_ = &reservation;
     reservation_deadline_ = deadline;
   }
+  // Asks the owner of `slot` only if the others do not suffice.
+  void avoid_slot(SlotIndex slot) { avoided_slots_.insert(slot); }
+  // See GetBlocksRequest. It applies to the owners that are asked first, and not to hedges.
+  void set_prefetch_row_count(RowIndex row_count) { prefetch_row_count_ = row_count; }
   // Keeps those of `blocks` that belong to the extent's rows and are intact. Reports the corrupt
   // ones to `holder`, which has sent them.
   void add_blocks(const GroupRoute& route, HolderIndex holder, std::vector<Block>& blocks);
@@ -65,9 +83,13 @@ class RowFetch {
   // one round trip whichever of them lack blocks; otherwise it asks as few as possible, and
   // accepts blocks that their holders have not verified.
   Task<Status> fetch_missing_blocks(const ObjectKey& key, bool asks_all_holders);
+  // Asks for as few blocks as possible and, if that fails, all holders.
+  Task<Status> fetch_blocks(const ObjectKey& key);
+  // Asks only `holder`.
+  Task<Status> fetch_from_holder(const GroupRoute& route, HolderIndex holder);
   // Requires: is_complete().
   Result<BufferChain> decode_extent();
-  // Offers the rows of which it has 8 blocks to the context's cache.
+  // Offers the rows of which it has 8 blocks to the context's cache, unless the extent is a run's.
   void fill_cache();
 
  private:
@@ -78,7 +100,8 @@ class RowFetch {
   };
 
   Future<Result<GetBlocksResponse>> request_blocks(const GroupRoute& route, HolderIndex holder,
-                                                   bool accepts_stored_runs);
+                                                   bool accepts_stored_runs,
+                                                   RowIndex prefetch_row_count = 0);
   Task<Status> run_round(const GroupRoute& route, bool asks_all_holders, TimePoint deadline);
   // Returns the size of 8 blocks of each row.
   std::size_t compute_stripe_size() const;
@@ -96,6 +119,9 @@ class RowFetch {
   const Layout& layout_;
   int min_piece_count_ = layout_.get_min_piece_count();
   bool requires_full_stripe_;
+  bool is_run_ = false;
+  SlotSet avoided_slots_;
+  RowIndex prefetch_row_count_ = 0;
   std::vector<Row> rows_;
   BlockReservation* reservation_ = nullptr;  // Null without a limit.
   TimePoint reservation_deadline_;

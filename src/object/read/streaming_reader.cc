@@ -1,5 +1,9 @@
 #include "object/read/streaming_reader.h"
 
+#include <list>
+
+#include "object/read/run_fetch.h"
+
 namespace dodeca {
 namespace {
 
@@ -7,6 +11,9 @@ constexpr std::uint64_t kMinReadAhead = 2 * kRowSize;
 constexpr std::uint64_t kMaxReadAhead = 16 * kRowSize;
 constexpr RowIndex kMaxBatchRowCount = 4;
 constexpr std::size_t kMaxBatchCount = 8;
+// A fast download prefetches the bytes of this time, on up to four hard disks at once.
+constexpr Duration kPrefetchDuration = 200ms;
+constexpr std::uint64_t kMaxPrefetchDistance = 4 * kMaxStripeRowCount * kMaxBlockSize;
 
 // A partial row gets a batch of its own, so that only its required blocks are fetched.
 BlobExtent trim_to_uniform_rows(BlobExtent extent) {
@@ -36,12 +43,14 @@ StreamingReader::StreamingReader(ReadContext& context, ReadResult result)
       first_bytes_(std::move(result.first_bytes)),
       consumed_offset_(interval_.begin),
       requested_offset_(interval_.begin + get_total_size(first_bytes_)),
+      prefetch_end_(result.prefetch_end),
       read_ahead_(kMinReadAhead) {
   if (requested_offset_ < interval_.end) begin_streaming();
 }
 
 void StreamingReader::begin_streaming() {
   batches_.emplace();
+  start_time_ = context_.connection.get_runtime().get_time();
   retained_bytes_.interval = interval_;
   retainer_ = VersionRetainer::add_reader(context_, record_, retained_bytes_);
 }
@@ -55,6 +64,7 @@ Task<Result<BufferChain>> StreamingReader::read_next() {
   }
   if (batches_->empty()) start_batches(0);
   adapt_read_ahead();
+  prefetch_later_runs();
   Result<BufferChain> bytes = co_await batches_->front();
   batches_->pop_front();
   if (bytes) {
@@ -111,29 +121,92 @@ void StreamingReader::start_batches(std::uint64_t returned_size) {
                        batch_size);
     const std::uint64_t read_ahead = requested_offset_ + extent.get_size() - consumed_offset_;
     if (read_ahead > read_ahead_ || read_ahead + returned_size > max_buffered_bytes_) break;
+    scope_.spawn(fetch_batch(requested_offset_, extent, batches_->emplace_back()));
     requested_offset_ += extent.get_size();
-    scope_.spawn(fetch_batch(extent, batches_->emplace_back()));
   }
 }
 
-Task<> StreamingReader::fetch_batch(BlobExtent extent, Future<Result<BufferChain>> output) {
+// The read-ahead covers only one long run, so the page caches of the owners hold the next ones.
+void StreamingReader::prefetch_later_runs() {
+  const std::uint64_t consumed_size = consumed_offset_ - interval_.begin;
+  const Duration age = context_.connection.get_runtime().get_time() - start_time_;
+  const std::uint64_t distance = std::min(
+      consumed_size / (std::max(age, kPrefetchDuration / 4) / 1ms) * (kPrefetchDuration / 1ms),
+      kMaxPrefetchDistance);
+  while (prefetch_end_ >= requested_offset_ &&
+         prefetch_end_ < std::min(consumed_offset_ + distance, interval_.end)) {
+    const BlobExtent extent =
+        find_first_extent(record_, {prefetch_end_, interval_.end}, kMaxStripeRowCount);
+    const ReadPlan plan = extent.plan_read(kMaxStripeRowCount);
+    if (!plan.slot || plan.row_count <= kMaxBlocksPerMessage) return;
+    const GroupRoute route = make_route(context_.connection, record_.key);
+    if (!is_holder_answering(context_.connection, route.holders[*plan.slot])) return;
+    const GetBlocksRequest request{.header = route.make_header(*plan.slot),
+                                   .blob = extent.blob.id,
+                                   .first_row = plan.first_row,
+                                   .row_count = 1,
+                                   .accepts_stored_runs = true,
+                                   .prefetch_row_count = plan_prefetch(prefetch_end_)};
+    std::ignore = context_.connection.get_rpc_client().call(route.holders[*plan.slot].address,
+                                                            request, kReadRequestTimeout);
+  }
+}
+
+RowIndex StreamingReader::plan_prefetch(std::uint64_t offset) {
+  if (offset < prefetch_end_) return 0;
+  const ReadPlan plan = find_first_extent(record_, {offset, interval_.end}, kMaxStripeRowCount)
+                            .plan_read(kMaxStripeRowCount);
+  prefetch_end_ = offset + (plan.interval.end - plan.interval.begin);
+  return plan.row_count;
+}
+
+Task<> StreamingReader::fetch_batch(std::uint64_t offset, BlobExtent extent,
+                                    Future<Result<BufferChain>> output) {
   if (auto bytes = context_.cache ? context_.cache->find_bytes(extent.blob.id, extent.interval)
                                   : std::nullopt) {
     output.set_value(std::move(*bytes));
     co_return;
   }
+  output.set_value(
+      co_await (extent.plan_read(1).slot ? fetch_runs(offset, extent) : fetch_rows(extent)));
+}
+
+Task<Result<BufferChain>> StreamingReader::fetch_rows(BlobExtent extent) {
   // The limit of the reader covers the blocks of the extent, but not the others of a partial row.
-  const auto [begin, end] = extent.interval;
-  const std::uint64_t block_count = (end - 1) / kMaxBlockSize - begin / kMaxBlockSize + 1;
-  BlockReservation reservation(context_.block_memory, block_count * kMaxBlockSize);
+  BlockReservation reservation(context_.block_memory, extent.get_block_bytes());
   RowFetch fetch(context_, extent);
   fetch.limit_memory(reservation, kNoDeadline);  // A failure would truncate the response.
-  Status status = co_await fetch.fetch_missing_blocks(record_.key, false);
-  // A block can be absent on an owner that is asked before its copy arrives, and then on a previous
-  // holder that is asked after its release.
-  if (!status) status = co_await fetch.fetch_missing_blocks(record_.key, true);
-  output.set_value(status.and_then([&] { return fetch.decode_extent(); }));
+  DODECA_CO_RETURN_IF_ERROR(co_await fetch.fetch_blocks(record_.key));
   fetch.fill_cache();
+  co_return fetch.decode_extent();
+}
+
+Task<Result<BufferChain>> StreamingReader::fetch_runs(std::uint64_t offset, BlobExtent extent) {
+  std::list<RunFetch> fetches;
+  BlobExtent remainder = extent;
+  while (remainder.get_size() > 0) {
+    const ReadPlan plan = remainder.plan_read(kMaxBlocksPerMessage);
+    if (!plan.slot) break;
+    fetches.emplace_back(context_, record_.key, BlobExtent{extent.blob, plan.interval},
+                         plan_prefetch(offset + (plan.interval.begin - extent.interval.begin)));
+    remainder.interval.begin = plan.interval.end;
+  }
+  BufferChain output;
+  for (RunFetch& fetch : fetches) {
+    while (!fetch.is_finished()) {
+      // The limit of the reader covers only the output.
+      BlockReservation reservation(context_.block_memory, 0);
+      Result<BufferChain> bytes = co_await fetch.read_next(reservation, kNoDeadline);
+      DODECA_CO_RETURN_IF_ERROR(bytes);
+      std::ranges::move(*bytes, std::back_inserter(output));
+    }
+  }
+  fill_cache_from_bytes(context_, extent, output);
+  if (remainder.get_size() == 0) co_return output;
+  Result<BufferChain> partial_row = co_await fetch_rows(remainder);
+  DODECA_CO_RETURN_IF_ERROR(partial_row);
+  std::ranges::move(*partial_row, std::back_inserter(output));
+  co_return output;
 }
 
 }  // namespace dodeca

@@ -27,7 +27,13 @@ class StreamingReader final : public ObjectReader {
   void begin_streaming();
   // `returned_size` is that of the batch that the caller still holds.
   void start_batches(std::uint64_t returned_size);
-  Task<> fetch_batch(BlobExtent extent, Future<Result<BufferChain>> output);
+  void prefetch_later_runs();
+  // `offset` is that of `extent` in the object.
+  Task<> fetch_batch(std::uint64_t offset, BlobExtent extent, Future<Result<BufferChain>> output);
+  Task<Result<BufferChain>> fetch_rows(BlobExtent extent);
+  Task<Result<BufferChain>> fetch_runs(std::uint64_t offset, BlobExtent extent);
+  // Returns the rows to prefetch with the run at `offset`, or 0 if that has been asked for.
+  RowIndex plan_prefetch(std::uint64_t offset);
 
   ReadContext& context_;
   WriteRecord record_;
@@ -35,7 +41,9 @@ class StreamingReader final : public ObjectReader {
   BufferChain first_bytes_;
   std::uint64_t consumed_offset_;   // In the object.
   std::uint64_t requested_offset_;  // The end of the last batch that was started.
+  std::uint64_t prefetch_end_;      // Of the bytes that the owners have been asked to prefetch.
   std::uint64_t read_ahead_;        // The limit of requested_offset_ - consumed_offset_.
+  TimePoint start_time_;            // Of the streaming.
   std::uint64_t max_buffered_bytes_ = kMaxReaderBufferSize;
   std::optional<std::deque<Future<Result<BufferChain>>>> batches_;  // Absent for a small read.
   VersionRetainer::ReaderInterval retained_bytes_;

@@ -6,72 +6,95 @@
 namespace dodeca {
 namespace {
 
-constexpr std::size_t kRowsPerBatch = 2;  // 1 MiB.
+constexpr RowIndex kRowsPerBatch = 2;  // 1 MiB.
 constexpr int kWindowBatchCount = 4;
+// While a stripe is sent, the encoder holds one partly sent chunk for each data slot.
+constexpr RowIndex kRetainedRowCount = kDataSlotCount;
 
 }  // namespace
 
+void BlobUpload::select_layout(BlobLayout layout, std::uint64_t expected_size) {
+  DODECA_CHECK(get_size() == 0);
+  encoder_ = BlobEncoder(layout);
+  expected_size_ = expected_size;
+}
+
 Task<Status> BlobUpload::append(Buffer data) {
-  while (!data.empty()) {
-    if (batch_.front().size() >= kRowsPerBatch) {
-      DODECA_CO_RETURN_IF_ERROR(co_await flush_batch());
-    }
-    const std::size_t length = std::min(data.size(), stripe_size_ - filled_size_);
-    append_to_stripe(data.get_slice(0, length));
-    data = data.get_suffix(length);
-    if (filled_size_ == stripe_size_) encode_current_stripe();
+  if (expected_size_ > 0 && get_size() + data.size() > expected_size_) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the blob exceeds its expected_size={}",
+                         expected_size_);
   }
+  if (get_size() == 0 && connection_.get_map()->header.feature_version < kFeatureVersion4)
+    encoder_ = BlobEncoder();
+  while (!data.empty()) {
+    is_appending_ = true;
+    start_sender();
+    while (status_ && !has_room()) co_await progressed_.wait();
+    DODECA_CO_RETURN_IF_ERROR(status_);
+    encoder_.append_prefix(data);
+    is_appending_ = false;
+  }
+  if (get_size() == expected_size_) encoder_.end_blob();
+  start_sender();
   co_return status_;
 }
 
-BlocksBySlot BlobUpload::take_last_batch() {
-  if (filled_size_ > 0) encode_current_stripe();
-  return std::exchange(batch_, {});
+bool BlobUpload::end_blob() {
+  encoder_.end_blob();
+  start_sender();
+  return !sender_.empty();
 }
 
-// A stripe that arrives in one buffer is not copied.
-void BlobUpload::append_to_stripe(const Buffer& data) {
-  if (filled_size_ == 0) {
-    stripe_ = data;
-  } else {
-    if (stripe_.size() < stripe_size_) {
-      const Buffer first_part = std::exchange(stripe_, Buffer::allocate(stripe_size_));
-      std::ranges::copy(first_part.get_view(), stripe_.get_mutable_data());
-    }
-    std::ranges::copy(data.get_view(), stripe_.get_mutable_data() + filled_size_);
-  }
-  filled_size_ += data.size();
-  size_ += data.size();
+// The next stripe takes the memory that the one before it releases.
+bool BlobUpload::has_room() const {
+  return !has_batch_to_stream() ||
+         encoder_.get_buffered_row_count() + kRetainedRowCount <
+             get_layout(encoder_.get_blob_layout()).get_stripe_row_count();
 }
 
-void BlobUpload::encode_current_stripe() {
-  layout_.encode_stripe(record_.id, size_ - filled_size_, stripe_.get_slice(0, filled_size_),
-                        batch_);
-  stripe_ = {};
-  filled_size_ = 0;
+bool BlobUpload::has_batch_to_stream() const {
+  return encoder_.get_ready_row_count() >= kRowsPerBatch &&
+         (is_appending_ || encoder_.get_buffered_row_count() > kRowsPerBatch);
 }
 
-Task<Status> BlobUpload::flush_batch() {
+void BlobUpload::start_sender() {
+  if (sender_.empty() && status_ && has_batch_to_stream()) sender_.spawn(stream_batches());
+}
+
+// A stripe is sent without a pause, so that its runs are contiguous in the owners' logs.
+Task<> BlobUpload::stream_batches() {
   if (!incomplete_slots_) {
     incomplete_slots_ = std::make_shared<SlotSet>();
     scope_.spawn(backfill_replaced_owners());
   }
-  while (status_ && running_batch_count_ >= kWindowBatchCount) co_await batch_finished_.wait();
-  DODECA_CO_RETURN_IF_ERROR(status_);
-  // With fewer than 10 complete owners the stage step needs a repair, which reads 8 times the
-  // missed bytes. Waiting is cheaper, unless the owner is unreachable.
-  const GroupRoute route = make_route(connection_, record_.key);
-  const SlotSet complete_slots =
-      (route.counted_slots & get_responsive_slots(connection_, route, kUnreachableDuration)) -
-      *incomplete_slots_;
   WriteFlowControl& flow = connection_.get_write_flow_control();
-  if (!flow.has_credit(route, complete_slots, WriteLane::kStreamed)) {
-    co_await flow.wait_for_credit(route, complete_slots,
-                                  compute_write_charge(WriteLane::kStreamed, batch_.front()));
+  while (status_ && has_batch_to_stream()) {
+    if (running_batch_count_ >= kWindowBatchCount) {
+      co_await progressed_.wait();
+      continue;
+    }
+    BlocksBySlot batch = encode_batch();
+    // With fewer than 10 complete owners the stage step needs a repair, which reads 8 times the
+    // missed bytes. Waiting is cheaper, unless the owner is unreachable.
+    const GroupRoute route = make_route(connection_, record_.key);
+    const SlotSet complete_slots =
+        (route.counted_slots & get_responsive_slots(connection_, route, kUnreachableDuration)) -
+        *incomplete_slots_;
+    if (!flow.has_credit(route, complete_slots, WriteLane::kStreamed)) {
+      co_await flow.wait_for_credit(route, complete_slots,
+                                    compute_write_charge(WriteLane::kStreamed, batch.front()));
+    }
+    streamed_size_ = encoder_.get_encoded_row_count() * kRowSize;
+    scope_.spawn(upload_batch(std::move(batch)));
+    progressed_.notify_all();
   }
-  streamed_size_ = size_;
-  scope_.spawn(upload_batch(std::exchange(batch_, {})));
-  co_return status_;
+}
+
+BlocksBySlot BlobUpload::encode_batch() {
+  BlocksBySlot batch;
+  for (RowIndex count = std::min(encoder_.get_ready_row_count(), kRowsPerBatch); count > 0; --count)
+    encoder_.encode_next_row(record_.id, batch);
+  return batch;
 }
 
 Task<> BlobUpload::upload_batch(BlocksBySlot batch) {
@@ -88,7 +111,7 @@ Task<> BlobUpload::upload_batch(BlocksBySlot batch) {
   } while (is_fenced && has_reachable_write_quorum(connection_, record_.key, SlotSet::make_full()));
   if (status_) status_ = status;
   --running_batch_count_;
-  batch_finished_.notify_all();
+  progressed_.notify_all();
 }
 
 Task<Status> BlobUpload::run_batch_round(const GroupRoute& route, const BlocksBySlot& batch,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "codec/blob_encoder.h"
 #include "object/rounds/record_round.h"
 
 namespace dodeca {
@@ -13,12 +14,18 @@ class BlobUpload {
   BlobUpload(ClusterConnection& connection, const WriteRecord& record)
       : connection_(connection), record_(record) {}
 
+  // See ObjectWriter::select_layout.
+  void select_layout(BlobLayout layout, std::uint64_t expected_size);
   // Suspends while the window is full.
   Task<Status> append(Buffer data);
-  // Ends the blob and returns its last batch. Earlier batches may still be in flight.
-  BlocksBySlot take_last_batch();
+  // Returns whether the caller must await wait_for_last_batch before it takes that.
+  bool end_blob();
+  Task<> wait_for_last_batch() { return sender_.join_all(); }
+  // Earlier batches may still be in flight. Requires: the status is a success.
+  BlocksBySlot take_last_batch() { return encode_batch(); }
 
-  std::uint64_t get_size() const { return size_; }
+  std::uint64_t get_size() const { return encoder_.get_size(); }
+  BlobReference get_blob() const { return {record_.id, get_size(), encoder_.get_blob_layout()}; }
   bool has_streamed_batches() const { return incomplete_slots_ != nullptr; }
   // The first failure of a batch.
   const Status& get_status() const { return status_; }
@@ -33,9 +40,11 @@ class BlobUpload {
   };
   using BatchCalls = std::array<std::shared_ptr<BatchCall>, kSlotCount>;
 
-  void append_to_stripe(const Buffer& data);
-  void encode_current_stripe();
-  Task<Status> flush_batch();
+  bool has_room() const;
+  bool has_batch_to_stream() const;
+  void start_sender();
+  Task<> stream_batches();
+  BlocksBySlot encode_batch();
   Task<> upload_batch(BlocksBySlot batch);
   Task<Status> run_batch_round(const GroupRoute& route, const BlocksBySlot& batch,
                                BatchCalls& calls, bool& is_fenced);
@@ -43,19 +52,17 @@ class BlobUpload {
 
   ClusterConnection& connection_;
   const WriteRecord& record_;
-  const Layout& layout_ = get_layout(BlobReference().layout);
-  const std::size_t stripe_size_ = layout_.get_stripe_size();
-  std::uint64_t size_ = 0;
-  Buffer stripe_;  // Its first filled_size_ bytes are the current stripe.
-  std::size_t filled_size_ = 0;
-  BlocksBySlot batch_;
+  BlobEncoder encoder_;
+  std::uint64_t expected_size_ = 0;
+  bool is_appending_ = false;  // `append` has bytes that the encoder has not taken.
   // Those that have missed a batch. Shared with the callbacks, which outlive their rounds.
   std::shared_ptr<SlotSet> incomplete_slots_;
   int running_batch_count_ = 0;
-  Notifier batch_finished_;
+  Notifier progressed_;              // A batch has started or finished.
   std::uint64_t streamed_size_ = 0;  // Of the batches that have been started.
   Status status_;
   TaskScope scope_;
+  TaskScope sender_;
 };
 
 }  // namespace dodeca

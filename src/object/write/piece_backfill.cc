@@ -26,19 +26,20 @@ Task<SlotSet> find_lacking_slots(ClusterConnection& connection, const GroupRoute
   co_return slots;
 }
 
-// `extent` consists of whole stripes.
+// `extent` consists of whole rows of layout 0.
 Task<Result<BlocksBySlot>> encode_rows_again(ReadContext& context, const ObjectKey& key,
                                              BlobExtent extent) {
   RowFetch fetch(context, extent);
   DODECA_CO_RETURN_IF_ERROR(co_await fetch.fetch_missing_blocks(key, true));
   const Result<BufferChain> chain = fetch.decode_extent();
   DODECA_CO_RETURN_IF_ERROR(chain);
-  const Layout& layout = get_layout(extent.blob.layout);
   BlocksBySlot blocks;
-  for (Buffer bytes = join_buffers(*chain); !bytes.empty();) {
-    const std::uint64_t offset = extent.interval.end - bytes.size();
-    const Buffer stripe = bytes.take_prefix(std::min(bytes.size(), layout.get_stripe_size()));
-    layout.encode_stripe(extent.blob.id, offset, stripe, blocks);
+  RowIndex row = extent.interval.begin / kRowSize;
+  for (Buffer bytes = join_buffers(*chain); !bytes.empty(); ++row) {
+    auto row_blocks =
+        encode_row(extent.blob.id, row, bytes.take_prefix(std::min(bytes.size(), kRowSize)));
+    for (int slot = 0; slot < kSlotCount; ++slot)
+      blocks[slot].push_back(std::move(row_blocks[slot]));
   }
   co_return blocks;
 }
@@ -77,10 +78,17 @@ SlotSet OwnerChangeWatcher::update_identities() {
 Task<Status> backfill_pieces(ClusterConnection& connection, const ObjectKey& key, BlobExtent extent,
                              SlotSet slots, Epoch begin_epoch, bool is_superseded) {
   ReadContext context{connection};
-  const BlobReference blob = extent.blob;
-  const RowIndex end_row = get_row_count(extent.interval.end);
+  // Layouts differ only in the order of the blocks within a stripe, so each row is restored alike.
+  const BlobReference blob{extent.blob.id, extent.blob.size};
+  const Layout& layout = get_layout(extent.blob.layout);
+  const auto find_stripe_row = [&](std::uint64_t offset) -> RowIndex {
+    return offset / layout.get_stripe_size() * layout.get_stripe_row_count();
+  };
+  const RowIndex end_row =
+      std::min(find_stripe_row(extent.interval.end - 1) + layout.get_stripe_row_count(),
+               get_row_count(blob.size));
   Status status;
-  for (RowIndex row = extent.interval.begin / kRowSize; row < end_row && !slots.empty();
+  for (RowIndex row = find_stripe_row(extent.interval.begin); row < end_row && !slots.empty();
        row += kRowsPerStep) {
     const RowIndex step_end_row = std::min(row + kRowsPerStep, end_row);
     const GroupRoute route = make_route(connection, key);

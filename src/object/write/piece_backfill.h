@@ -33,8 +33,8 @@ class OwnerChangeWatcher {
   SlotSet retried_slots_;
 };
 
-// Decodes the rows of `extent` from the holders of `key`, and stores their blocks on the owners of
-// `slots`. The owners collect them once the write horizon passes `begin_epoch`, unless a record
+// Decodes the stripes of `extent` from the holders of `key`, and stores their blocks on the owners
+// of `slots`. The owners collect them once the write horizon passes `begin_epoch`, unless a record
 // links the blob. If `is_superseded` is set, they keep them only for kBlobRetention after a read.
 Task<Status> backfill_pieces(ClusterConnection& connection, const ObjectKey& key, BlobExtent extent,
                              SlotSet slots, Epoch begin_epoch, bool is_superseded = false);

@@ -78,6 +78,7 @@ Task<Status> StagedWrite::save_version(Version version) {
   if (record_.begin_epoch == 0 || should_renew_begin_epoch()) {
     DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
   }
+  if (upload_.end_blob()) co_await upload_.wait_for_last_batch();
   DODECA_CO_RETURN_IF_ERROR(upload_.get_status());
   version_ = std::move(version);
   record_.is_staged_deletion = version_.is_tombstone;
@@ -87,7 +88,7 @@ Task<Status> StagedWrite::save_version(Version version) {
   } else if (record_.blobs.empty()) {
     transfer_.missing_piece_policy = MissingPiecePolicy::kResend;
   }
-  if (upload_.get_size() > 0) record_.blobs = {{record_.id, upload_.get_size()}};
+  if (upload_.get_size() > 0) record_.blobs = {upload_.get_blob()};
   int attempt_count = 0;
   const auto attempt = [&](const GroupRoute& route) {
     transfer_.is_repeated = ++attempt_count > 1;

@@ -12,6 +12,9 @@ namespace dodeca {
 // the monitors and gets a tag. TwoRoundWrite and OrderedWrite add the commit.
 class StagedWrite : public ObjectWriter {
  public:
+  void select_layout(BlobLayout layout, std::uint64_t expected_size) final {
+    upload_.select_layout(layout, expected_size);
+  }
   Task<Status> append(Buffer data) final;
   Task<Status> commit(ObjectAttributes attributes) final;
   const Version& get_version() const final { return version_; }

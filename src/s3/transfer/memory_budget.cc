@@ -44,4 +44,12 @@ std::optional<MemoryBudget::Reservation> MemoryBudget::try_reserve_blocks(std::s
   return std::nullopt;
 }
 
+std::optional<std::array<MemoryBudget::Reservation, 2>> MemoryBudget::try_reserve_stripe(
+    std::size_t size) {
+  auto share = size <= stripe_capacity_ ? stripe_limit_.try_reserve(size) : std::nullopt;
+  auto memory = share ? large_pool_.try_reserve(size) : std::nullopt;
+  if (!memory) return std::nullopt;
+  return std::array{std::move(*share), std::move(*memory)};
+}
+
 }  // namespace dodeca::s3

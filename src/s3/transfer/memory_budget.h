@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "common/result.h"
 #include "runtime/synchronization.h"
 
@@ -39,6 +41,8 @@ class MemoryBudget {
         listing_pool_(runtime, capacity_bytes / 32),
         small_pool_(runtime, capacity_bytes / 16 * 3),
         large_pool_(runtime, capacity_bytes / 32 * 11),
+        stripe_limit_(runtime, capacity_bytes / 32 * 11 / 16 * 9),
+        stripe_capacity_(capacity_bytes / 32 * 11 / 16 * 9),
         block_pool_(runtime, capacity_bytes / 32),
         download_capacity_(capacity_bytes / 8 * 3),
         download_pool_(runtime, download_capacity_) {}
@@ -58,6 +62,9 @@ class MemoryBudget {
   // A BlockReserver. It may use free space of the downloads and of the large requests, but leaves
   // them an eighth and about half of their pools.
   std::optional<Reservation> try_reserve_blocks(std::size_t size);
+  // Reserves free space of the large requests for the stripe of an upload. Stripes leave them 7/16
+  // of their pool.
+  std::optional<std::array<Reservation, 2>> try_reserve_stripe(std::size_t size);
 
  private:
   friend class DownloadWindow;
@@ -72,6 +79,8 @@ class MemoryBudget {
   MemoryPool listing_pool_;
   MemoryPool small_pool_;
   MemoryPool large_pool_;
+  MemoryPool stripe_limit_;  // Counts the part of `large_pool_` that stripes occupy.
+  std::size_t stripe_capacity_;
   MemoryPool block_pool_;
   std::size_t download_capacity_;
   MemoryPool download_pool_;

@@ -22,6 +22,7 @@ class Payload {
                                   SignatureChain& signatures, std::uint64_t max_size,
                                   PayloadOptions options = {});
 
+  std::optional<std::uint64_t> get_expected_size() const { return expected_size_; }
   // The size that the request states, or else `max_size`.
   std::uint64_t get_max_size() const { return expected_size_.value_or(max_size_); }
   // Returns the next bytes, which are not verified yet. Returns an empty buffer at the end, if the

@@ -14,6 +14,9 @@ class ReadAhead {
   // A hard disk transfers this in twice the time of its seek.
   static constexpr std::uint64_t kMaxSize = 3 << 20;
 
+  void add_stream(SegmentId segment, std::uint64_t offset, std::uint64_t size) {
+    streams_.push_front({segment, offset, offset + size});
+  }
   // Returns the size to read at `offset`, which is at least `size`.
   std::uint64_t plan_read(SegmentId segment, std::uint64_t offset, std::uint64_t size) {
     const auto stream = std::ranges::find_if(streams_, [&](const Stream& candidate) {
@@ -21,7 +24,7 @@ class ReadAhead {
              offset <= candidate.end_offset + kMaxGapSize;
     });
     if (stream == streams_.end()) {
-      streams_.push_front({segment, offset, offset + size});
+      add_stream(segment, offset, size);
       return size;
     }
     if (offset + size <= stream->end_offset) return size;

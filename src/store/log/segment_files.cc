@@ -181,6 +181,16 @@ Task<Result<Buffer>> SegmentFiles::read_range(SegmentId segment, std::uint64_t o
   co_return bytes;
 }
 
+Task<Status> SegmentFiles::prefetch_range(SegmentId segment, std::uint64_t offset, std::size_t size,
+                                          TimePoint deadline) {
+  if (missing_segments_.contains(segment)) co_return {};
+  const auto file = co_await open_segment(segment);
+  DODECA_CO_RETURN_IF_ERROR(file);
+  read_ahead_.add_stream(segment, offset, size);
+  DODECA_CO_RETURN_IF_ERROR(co_await (*file)->read_before(offset, size, deadline));
+  co_return {};
+}
+
 Status SegmentFiles::detect_unlinked_segments(SegmentId segment) {
   const auto cached = open_files_.find(segment);
   if (cached == open_files_.end()) return {};

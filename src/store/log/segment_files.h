@@ -62,6 +62,9 @@ class SegmentFiles {
   // about the stored bytes, and any other error means that they are unreadable.
   Task<Result<Buffer>> read_range(SegmentId segment, std::uint64_t offset, std::size_t size,
                                   ReadMode mode, TimePoint deadline = kNoDeadline);
+  // Reads the range into the page cache. Later reads within it are not lengthened.
+  Task<Status> prefetch_range(SegmentId segment, std::uint64_t offset, std::size_t size,
+                              TimePoint deadline);
   // If another program has removed or replaced the open file of `segment`, finds all open files to
   // which that has happened. They stay open until remove_segment, because their bytes end with
   // that.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "codec/blob_encoder.h"
 #include "support/random.h"
 
 namespace dodeca {
@@ -10,18 +11,25 @@ namespace {
 constexpr BlobId kBlob{1, 2};
 
 // The contract that every layout has to meet.
-class LayoutTest : public testing::TestWithParam<BlobLayout> {
+// The second parameter is the number of whole rows in the last stripe.
+class LayoutTest : public testing::TestWithParam<std::tuple<int, RowIndex>> {
  protected:
   LayoutTest() {
-    for (std::size_t offset = 0; offset < data_.size(); offset += layout_.get_stripe_size()) {
-      const std::size_t size = std::min(layout_.get_stripe_size(), data_.size() - offset);
-      layout_.encode_stripe(kBlob, offset, data_.get_slice(offset, size), pieces_);
+    BlobEncoder encoder(blob_layout_);
+    for (Buffer rest = data_; !rest.empty();) {
+      Buffer part = rest.take_prefix(std::min(rest.size(), 1 + random_.draw_below(2 * kRowSize)));
+      while (!part.empty()) encoder.append_prefix(part);
+      if (encoder.get_ready_row_count() > 0) encoder.encode_next_row(kBlob, pieces_);
     }
+    encoder.end_blob();
+    while (encoder.get_ready_row_count() > 0) encoder.encode_next_row(kBlob, pieces_);
   }
 
   Random random_{1};
-  const Layout& layout_ = get_layout(GetParam());
-  const Buffer data_{random_.draw_bytes(2 * layout_.get_stripe_size() + 1001)};
+  const BlobLayout blob_layout_ = BlobLayout(std::get<0>(GetParam()));
+  const Layout& layout_ = get_layout(blob_layout_);
+  const Buffer data_{
+      random_.draw_bytes(layout_.get_stripe_size() + std::get<1>(GetParam()) * kRowSize + 1001)};
   BlocksBySlot pieces_;
 };
 
@@ -76,7 +84,39 @@ TEST_P(LayoutTest, AnySourcesOfTheRepairPlanRestoreTheBlock) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Layouts, LayoutTest, testing::Values(BlobLayout::kReedSolomon8Plus4));
+// This order is a part of the storage format.
+TEST_P(LayoutTest, EachDataSlotHoldsAnEighthOfAStripe) {
+  const RowIndex whole_row_count = data_.size() / kRowSize;
+  std::string bytes;
+  for (RowIndex first = 0; first < whole_row_count; first += layout_.get_stripe_row_count()) {
+    const RowIndex end = std::min(first + layout_.get_stripe_row_count(), whole_row_count);
+    for (int slot = 0; slot < kDataSlotCount; ++slot) {
+      for (RowIndex row = first; row < end; ++row) bytes += pieces_[slot][row].data.get_view();
+    }
+  }
+  for (int slot = 0; slot < kDataSlotCount; ++slot) bytes += pieces_[slot].back().data.get_view();
+  EXPECT_TRUE(bytes.starts_with(data_.get_view()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, LayoutTest,
+                         testing::Values(std::tuple(0, 1), std::tuple(1, 1), std::tuple(2, 3),
+                                         std::tuple(3, 0), std::tuple(4, 11), std::tuple(7, 19)));
+
+TEST(BlobEncoderTest, ReleasesAStripeWhileItsRowsAreTaken) {
+  BlobEncoder encoder(BlobLayout{5});
+  std::size_t held_chunk_count = 0;
+  const Buffer content(std::string(kRowSize, 'x'));
+  for (; held_chunk_count < 32; ++held_chunk_count) {
+    Buffer chunk({const_cast<char*>(content.data()), [&](char*) { --held_chunk_count; }}, kRowSize);
+    encoder.append_prefix(chunk);
+  }
+  while (encoder.get_ready_row_count() > 0) {
+    EXPECT_LE(held_chunk_count, encoder.get_buffered_row_count() + kDataSlotCount);
+    BlocksBySlot blocks;
+    encoder.encode_next_row(kBlob, blocks);
+  }
+  EXPECT_EQ(held_chunk_count, 0);
+}
 
 }  // namespace
 }  // namespace dodeca

@@ -1,5 +1,6 @@
 #include "fake_node.h"
 
+#include "codec/layout.h"
 #include "fake_monitor.h"
 #include "node/services/version_scan.h"
 
@@ -131,7 +132,8 @@ Result<ReadResponse> FakeNode::handle_request(const ReadRequest& request) {
   std::uint64_t offset = resolve_range(request.range, highest->get_object_size()).begin;
   for (const BlobReference& blob : highest->blobs) {
     if (offset < blob.size) {
-      response.blocks = read_blocks(blob.id, offset / kRowSize, request.max_row_count);
+      if (!get_layout(blob.layout).plan_read(blob.size, {offset, offset + 1}, 1).slot)
+        response.blocks = read_blocks(blob.id, offset / kRowSize, request.max_row_count);
       break;
     }
     offset -= blob.size;

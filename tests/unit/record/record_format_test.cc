@@ -85,7 +85,7 @@ TEST(RecordFormatTest, FieldsWithoutRulesAreRefused) {
     return [=](WriteRecord& record) { record.version->extension = extension; };
   };
   const std::pair<const char*, std::function<void(WriteRecord&)>> cases[] = {
-      {"blob.layout", [](WriteRecord& record) { record.blobs[0].layout = BlobLayout{1}; }},
+      {"blob.layout", [](WriteRecord& record) { record.blobs[0].layout = BlobLayout{8}; }},
       {"blob.placement_hash",
        [](WriteRecord& record) { record.blobs[0].placement_hash = PlacementHash{0}; }},
       {"version.kind", [](WriteRecord& record) { record.version->kind = WriteKind{8}; }},

@@ -40,6 +40,9 @@ class MemoryBackend::Writer final : public ObjectWriter {
         condition_(std::move(condition)),
         requester_(requester) {}
 
+  void select_layout(BlobLayout layout, std::uint64_t /*expected_size*/) override {
+    layout_ = layout;
+  }
   Task<Status> append(Buffer data) override {
     if (backend_.before_append) co_await backend_.before_append();
     content_ += data.get_view();
@@ -52,7 +55,7 @@ class MemoryBackend::Writer final : public ObjectWriter {
     version_.attributes = attributes;
     WriteRecord record{.key = key_, .version = Version{.attributes = std::move(attributes)}};
     const BlobId blob{++backend_.write_count_};
-    if (!content_.empty()) record.blobs.push_back({blob, content_.size()});
+    if (!content_.empty()) record.blobs.push_back({blob, content_.size(), layout_});
     backend_.blobs_[blob] = Buffer(std::move(content_));
     backend_.objects_[key_] = {std::move(record), backend_.blobs_[blob]};
     co_return {};
@@ -65,6 +68,7 @@ class MemoryBackend::Writer final : public ObjectWriter {
   WriteCondition condition_;
   Requester* requester_;
   Version version_;
+  BlobLayout layout_{};
   std::string content_;
 };
 

@@ -8,6 +8,7 @@
 #include "s3/request/preconditions.h"
 #include "s3/request/range_headers.h"
 #include "s3/request/write_conditions.h"
+#include "s3/transfer/stripe_buffer.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -183,10 +184,13 @@ OperationTask revise_metadata(OperationContext& context, ObjectReader& reader,
 OperationTask store_copy(OperationContext& context, ObjectReader& reader, ObjectKey key,
                          Metadata metadata, const ChecksumAlgorithm* algorithm) {
   DODECA_CO_RETURN_IF_ERROR(co_await reserve_copy_buffers(context, reader));
+  const auto [begin, end] = reader.get_interval();
+  const StripeBuffer stripe_buffer(context.memory_budget, end - begin);
   const bool is_part = key.kind == KeyKind::kPart;
   WriteConditions conditions(context);
   const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
       std::move(key), is_part ? nullptr : conditions.make_condition(), &context.requester);
+  stripe_buffer.select_layout(*writer);
   ObjectHasher hasher(algorithm);
   DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context.runtime, reader, writer.get(), hasher));
   DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());

@@ -4,6 +4,7 @@
 #include "s3/operations/object/object_operations.h"
 #include "s3/request/object_metadata.h"
 #include "s3/request/write_conditions.h"
+#include "s3/transfer/stripe_buffer.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -28,9 +29,11 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   if (is_conditional) DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
   DODECA_CO_RETURN_IF_ERROR(
       co_await context.reserve_memory(get_upload_window_size(payload->get_max_size())));
+  const StripeBuffer stripe_buffer(context.memory_budget, payload->get_expected_size());
 
   const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
       std::move(key), is_conditional ? conditions.make_condition() : nullptr, &context.requester);
+  stripe_buffer.select_layout(*writer);
   while (true) {
     S3Result<Buffer> bytes = co_await payload->read_next();
     DODECA_CO_RETURN_IF_ERROR(bytes);

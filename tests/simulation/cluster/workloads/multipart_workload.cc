@@ -27,6 +27,7 @@ Buffer make_part_content(std::uint64_t value, std::size_t size) {
 Task<Status> write_part(ObjectClient& client, ObjectKey key, std::uint64_t value,
                         std::size_t size) {
   const std::unique_ptr<ObjectWriter> writer = client.begin_write(std::move(key));
+  writer->select_layout(BlobLayout(value % 2), size);
   DODECA_CO_RETURN_IF_ERROR(co_await writer->append(make_part_content(value, size)));
   co_return co_await writer->commit({.etag = std::to_string(value)});
 }

@@ -219,6 +219,7 @@ Task<Status> Workload::upload_object(const Operation& operation, std::uint64_t v
                                      WriteCondition condition, Requester& requester) {
   const std::unique_ptr<ObjectWriter> writer =
       operation.gateway->client->begin_write(operation.key, std::move(condition), &requester);
+  writer->select_layout(BlobLayout(value % 3), operation.size);
   for (Buffer content = get_object_content(value, operation.size); !content.empty();) {
     const std::size_t size =
         random_.draw_bool(0.7) ? content.size() : random_.draw_between(1, content.size());

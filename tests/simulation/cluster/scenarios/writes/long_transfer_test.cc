@@ -29,6 +29,7 @@ class LongTransferTest : public testing::Test {
   }
   void write_object(const std::string& content) {
     const std::unique_ptr<ObjectWriter> writer = gateway_->client->begin_write(key_);
+    writer->select_layout(layout_, content.size());
     ASSERT_TRUE(run_task(writer->append(Buffer(content))));
     ASSERT_TRUE(run_task(writer->commit({})));
   }
@@ -78,6 +79,7 @@ class LongTransferTest : public testing::Test {
   }
   void upload_across(const std::function<void(int slot)>& replace_owner) {
     const std::unique_ptr<ObjectWriter> writer = gateway_->client->begin_write(key_);
+    writer->select_layout(layout_, content_.size());
     const Buffer content(content_);
     ASSERT_TRUE(run_task(writer->append(content.get_slice(0, 9 * kRowSize))));
     for (int slot = 0; slot < kReplacedOwnerCount; ++slot) replace_owner(slot);
@@ -134,6 +136,7 @@ class LongTransferTest : public testing::Test {
   Machine* gateway_ = nullptr;
   ObjectKey key_{cluster_.get_bucket(), "video"};
   Random random_{1};
+  BlobLayout layout_{};
   std::string content_ = std::string(13 * kRowSize + 1001, '\0');
 };
 
@@ -332,6 +335,41 @@ TEST_F(RangeReadTest, SmallRangeTouchesOnlyTheDisksThatHoldIt) {
   EXPECT_EQ(list_read_slots(5 * kRowSize - 100, 4096), (std::vector{0, 7}));
   cluster_.crash_machine(*owners[2], CrashMode::kKill);
   read_range(3 * kRowSize + 2 * kMaxBlockSize + 5, 4096);
+}
+
+// The content has a stripe of 8 rows, one of 5 rows and a partial row.
+class LongStripeTransferTest : public LongTransferTest {
+ protected:
+  LongStripeTransferTest() : LongTransferTest(kFeatureVersion4) { layout_ = BlobLayout{3}; }
+};
+
+TEST_F(LongStripeTransferTest, UploadSpansFiveDiskSwaps) {
+  upload_across([this](int slot) { restart_owner(slot, true); });
+}
+
+TEST_F(LongStripeTransferTest, ObjectSurvivesTheRebuildAndTheMoveOfEachSlot) {
+  write_object(content_);
+  for (int slot = 0; slot < kSlotCount; ++slot) restart_owner(slot, true);
+  for (int slot = 0; slot < kReplacedOwnerCount; ++slot) drain_owner(slot);
+  const auto reader = run_task(gateway_->client->open_object(key_, {})).value();
+  EXPECT_EQ(reader->get_record().blobs.at(0).layout, layout_);
+  expect_content(*reader);
+}
+
+// The later runs of the stripe begin in rows that precede those of the reader's position.
+TEST_F(LongStripeTransferTest, DownloadFromInsideAStripeOfAnOverwrittenObjectSpansCrashes) {
+  write_object(content_);
+  const std::size_t offset = 5 * kRowSize + 6 * kMaxBlockSize;
+  const auto reader = run_task(gateway_->client->open_object(key_, {offset})).value();
+  content_.erase(0, offset);
+  write_object("new content");
+  for (Machine* owner : cluster_.list_owners(key_)) {
+    cluster_.simulator.run_for(1s);
+    cluster_.crash_machine(*owner, CrashMode::kKill);
+    cluster_.start_machine(*owner);
+    wait_for_available_slots();
+  }
+  expect_content(*reader);
 }
 
 }  // namespace
