@@ -70,6 +70,7 @@ enum class MethodId : std::uint16_t {
   kGetSuccessors = 106,
   kListUnlinkedBlobs = 107,
   kListSupersededBlobs = 108,
+  kCheckAnchor = 110,  // From kFeatureVersion4.
   kSurveyNode = 115,
   kInstallMap = 116,
   kPing = 119,

@@ -1,7 +1,7 @@
 #pragma once
 
 // Converts between records and the formats 1 to 3, which lack the fields from WriteRecord::origin,
-// Version::kind, ObjectAttributes::superseded_date, BlobReference::placement_hash and
+// Version::kind, ObjectAttributes::superseded_date, BlobReference::manifest and
 // ObjectKey::version_id on. Every decoder calls WriteRecord::unpack_fields. No conversion changes
 // an id, a tag or a state.
 

@@ -9,7 +9,7 @@ namespace {
 const char* find_unsupported_field(const WriteRecord& record) {
   for (const BlobReference& blob : record.blobs) {
     if (!is_known_layout(blob.layout)) return "blob.layout";
-    if (blob.placement_hash) return "blob.placement_hash";
+    if (!blob.manifest.is_default()) return "blob.manifest";
   }
   if (!record.version) return nullptr;
   if (record.version->kind > WriteKind::kWithdrawal) return "version.kind";

@@ -7,13 +7,36 @@
 
 namespace dodeca {
 
+// Consecutive bytes of an object that an object of kTailBucket holds; see record/tail_key.h.
+struct TailReference {
+  PlacementHash placement_hash{};
+  std::uint64_t size = 0;  // Positive.
+
+  bool operator==(const TailReference&) const = default;
+};
+
+struct PartRun {
+  std::uint64_t part_size = 0;
+  std::uint32_t part_count = 0;
+
+  bool operator==(const PartRun&) const = default;
+};
+
+struct TailManifest {
+  std::vector<TailReference> tails;
+  std::vector<PartRun> part_runs;  // The non-empty parts of a re-encoded multipart object.
+  bool has_long_runs = false;      // A re-encoding would gain nothing.
+
+  bool operator==(const TailManifest&) const = default;
+};
+
 // The immutable bytes of one upload.
 struct BlobReference {
   BlobId id;
   std::uint64_t size = 0;  // Positive.
   BlobLayout layout = BlobLayout::kReedSolomon8Plus4;
-  // Selects the group that stores the blob. Empty if that is the group of the linking record.
-  std::optional<PlacementHash> placement_hash;
+  // If it has tails, they hold the object's bytes, and the blob is only their anchor.
+  Boxed<TailManifest> manifest;
 
   bool operator==(const BlobReference&) const = default;
 };
@@ -41,8 +64,13 @@ struct WriteRecord {
     if (!version) return WriteState::kStaged;
     return is_saved ? WriteState::kSaved : WriteState::kCommitted;
   }
+  bool has_tails() const { return !blobs.empty() && !blobs.front().manifest->tails.empty(); }
   std::uint64_t get_object_size() const {
     std::uint64_t size = 0;
+    if (has_tails()) {
+      for (const TailReference& tail : blobs.front().manifest->tails) size += tail.size;
+      return size;
+    }
     for (const BlobReference& blob : blobs) size += blob.size;
     return size;
   }

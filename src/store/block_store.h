@@ -68,6 +68,8 @@ class BlockStore {
   // `includes_unrenewed` adds those whose first renewal may still come.
   virtual Task<Result<std::vector<SupersededBlob>>> list_superseded_blobs(
       ShardId shard, bool includes_unrenewed) = 0;
+  // A lookup. Returns whether a write links `blob`, or any of its blocks is stored or retained.
+  virtual Result<bool> is_blob_in_use(ShardId shard, const BlobId& blob) = 0;
   virtual bool is_row_retained(GroupId group, const BlobId& blob, RowIndex row) const = 0;
 };
 

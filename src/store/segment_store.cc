@@ -289,6 +289,14 @@ bool SegmentStore::has_discarded_rows(ShardId shard, const BlobId& blob) {
   return run_query(shard, query).value_or(false);
 }
 
+Result<bool> SegmentStore::is_blob_in_use(ShardId shard, const BlobId& blob) {
+  return run_query(shard, [&](IndexTables& tables, GroupId group) {
+    const BlobEntry& entry = tables.get_entry(group, blob).blob;
+    return !entry.links.empty() || !entry.extents.empty() ||
+           context_.retained_blobs.find_blob(group, blob) != nullptr;
+  });
+}
+
 Result<std::vector<RowIndex>> SegmentStore::find_missing_rows(ShardId shard,
                                                               const BlobReference& blob) {
   DODECA_RETURN_IF_ERROR(validate_blob(blob));

@@ -51,6 +51,7 @@ class SegmentStore final : public Store, private LogListener {
   Task<Status> collect_unlinked_blobs(ShardId shard, Epoch horizon) override;
   Task<Result<std::vector<SupersededBlob>>> list_superseded_blobs(ShardId shard,
                                                                   bool includes_unrenewed) override;
+  Result<bool> is_blob_in_use(ShardId shard, const BlobId& blob) override;
   bool is_row_retained(GroupId group, const BlobId& blob, RowIndex row) const override;
   Task<Status> discard_records(ShardId shard) override;
   Task<Status> discard_record(ShardId shard, WriteId id) override;

@@ -18,7 +18,8 @@ class RecordGenerator {
     for (BlobReference& blob : record.blobs) {
       blob = {is_unusual() ? draw_id() : record.id, draw_number()};
       if (is_unusual()) blob.layout = BlobLayout(random_.draw_below(3));
-      if (is_unusual()) blob.placement_hash = PlacementHash(random_.draw_bits());
+      if (is_unusual())
+        blob.manifest = TailManifest{{{PlacementHash(random_.draw_bits()), draw_number()}}};
     }
     record.is_saved = is_unusual();
     record.is_staged_deletion = is_unusual();

@@ -86,8 +86,7 @@ TEST(RecordFormatTest, FieldsWithoutRulesAreRefused) {
   };
   const std::pair<const char*, std::function<void(WriteRecord&)>> cases[] = {
       {"blob.layout", [](WriteRecord& record) { record.blobs[0].layout = BlobLayout{8}; }},
-      {"blob.placement_hash",
-       [](WriteRecord& record) { record.blobs[0].placement_hash = PlacementHash{0}; }},
+      {"blob.manifest", [](WriteRecord& record) { record.blobs[0].manifest = TailManifest{{{}}}; }},
       {"version.kind", [](WriteRecord& record) { record.version->kind = WriteKind{8}; }},
       {"version.extension", change_extension({.history_id = VersionId{}})},
       {"version.extension", change_extension({.encryption = {EncryptionMode::kClusterKey}})},

@@ -46,7 +46,7 @@ TEST_F(WrongDeclarationTest, SlotsStayDamagedUntilTheBarrierOfALeaseHasRepairedT
   }
 }
 
-constexpr BlobReference kLinkedBlob{{.timestamp_us = 1, .random = 0}, 16};
+const BlobReference kLinkedBlob{{.timestamp_us = 1, .random = 0}, 16};
 // Several pages of a repair's scan.
 constexpr std::uint64_t kStagedWriteCount = 600;
 
