@@ -16,7 +16,7 @@ from harness.benchmark import (
 from harness.cluster import JsonObject
 from harness.host_probe import WINDOW_S, HostProbe, HostWindow
 from harness.load import count_failed_requests, preload_objects, start_load
-from harness.usage import ROLES, measure_usage
+from harness.usage import ROLES, count_reads_by_outcome, format_shares, measure_usage
 
 PIECE_BYTES_PER_OBJECT_BYTE = 12 / 8
 
@@ -67,6 +67,7 @@ def run_benchmark() -> int:
             initial_usage = measure_usage(cluster)
             report = load.wait_for_report()
         usage = measure_usage(cluster)
+        print("Reads, with the warm-up:", format_shares(count_reads_by_outcome(cluster)))
     usage.subtract(initial_usage)
     if arguments.output:
         arguments.output.write_text(json.dumps({"load_report": report, "usage": usage}))

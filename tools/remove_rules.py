@@ -26,6 +26,8 @@ class Removal:
 
 
 FEEDS = "src/object/cache/announcement_feeds.cc"
+WINDOW = "src/object/cache/feed_window.cc"
+COPY_TABLE = "src/node/copies/copy_table.cc"
 WITNESS = "src/object/cache/witness_validator.cc"
 READ = "src/object/read/quorum_read.cc"
 CACHED_READ = "src/object/cache/cached_read.cc"
@@ -194,21 +196,24 @@ REMOVALS = {
         LINK_SCENARIOS,
     ),
     "gateway-steady-node": Removal(GATEWAYS, "!is_running(node)", "!is_running", LINK_SCENARIOS),
-    "dirty": Removal(FEEDS, "get_announcement_time(read.key_hash) >= read.mark.time", "false"),
+    "dirty": Removal(FEEDS, "get_announcement_time(read.key_hash) >= mark.time", "false"),
     "feed-start": Removal(
-        FEEDS, "if (feed.start_time > read.mark.time) continue;", "", "*RestartedMonitorDoesNot*"
+        FEEDS, "feed.start_time > mark.time || ", "", "*RestartedMonitorDoesNot*"
     ),
     "feed-process": Removal(
         FEEDS,
-        ".start_time = now",
-        ".start_time = std::min(feed->start_time, now)",
+        "->start_time = now",
+        "->start_time = std::min(feed->start_time, now)",
         "*RestartedMonitorDoesNot*",
     ),
     "feed-gap": Removal(
-        FEEDS, " || first.position > feed->cursor.position", "", "*DroppedAnnouncement*"
+        FEEDS,
+        "feed->window.is_discontinuous(*response)",
+        "response->cursor.process_id != feed->window.get_end().process_id",
+        "*DroppedAnnouncement*",
     ),
     "feed-majority": Removal(
-        FEEDS, "feeds_.size() / 2 + 1", "feeds_.size() / 2", "*RestartedMonitorDoesNot*"
+        FEEDS, "majority = get_majority()", "{} - 1", "*RestartedMonitorDoesNot*"
     ),
     "round-after-read": Removal(FEEDS, "= *read.start_time;", "= 0;"),
     "voter-confirmation": Removal(
@@ -223,7 +228,27 @@ REMOVALS = {
     "seal-check": Removal(WITNESS, "state.is_unsealed &&", "", "*OldMajorityValidatesNo*"),
     "seal": Removal(WITNESS, " && !response.is_sealed", "", "*SealedOwnersFail*"),
     "witness-fence": Removal(
-        "src/map/map_changes.cc", "map.header.fence_epoch = ", "", "*CannotAnnounceToFormerVoters"
+        "src/map/map_changes.cc", "map.header.fence_epoch = ", "", "*CannotAnnounceToFormerVoters*"
+    ),
+    "mark-epoch": Removal(
+        FEEDS, "mark.witness_epoch != witness_epoch_", "false", "*MarkOfFormerVoters*"
+    ),
+    "copy-dirty": Removal(WINDOW, "announcement.key_hash == key_hash", "false", "*CopyScenario*"),
+    "copy-gap": Removal(
+        WINDOW, "start_position_ = end_.position;", "", "*DoesNotAdvanceTheMarkOverAGap"
+    ),
+    "copy-announcement": Removal(
+        COPY_TABLE, "cursor.position <= position", "false", "*PastAWriteOfItsKey"
+    ),
+    "copy-delayed-mark": Removal(
+        COPY_TABLE, "!feed->is_clean_since(cursor, key_hash)", "false", "*DelayedMarkDoesNot*"
+    ),
+    "copy-tag": Removal(COPY_TABLE, " && entry->tag == tag", "", "*MarkOfAHigherVersion*"),
+    "commit-staged": Removal(
+        "src/object/cache/commit_validation.h",
+        " && response.is_free_of_stages",
+        "",
+        "*CommitBesideAStagedWrite*",
     ),
     "witness-upgrade": Removal(
         "src/monitor/state/commands.cc",

@@ -61,16 +61,16 @@ Status validate_encryption(const Arguments& arguments) {
                     arguments.get_text("listen"));
 }
 
-// The result is null if the cache is off.
 std::shared_ptr<ObjectCache> create_cache(const Arguments& arguments) {
   const std::uint64_t capacity_bytes =
       arguments.is_specified("cache-size")
           ? parse_size(arguments.get_text("cache-size")).value_or(0)
           : std::min(get_memory_limit() / 8, kMaxDefaultCacheBytes);
   log_info("cache_size={}", format_size(capacity_bytes));
-  if (capacity_bytes == 0) return nullptr;
   // TLS reads the bytes, so it gains nothing from sendfile.
-  if (arguments.is_specified("tls-key")) return std::make_shared<ObjectCache>(capacity_bytes);
+  if (capacity_bytes == 0 || arguments.is_specified("tls-key")) {
+    return std::make_shared<ObjectCache>(capacity_bytes);
+  }
   auto files = std::make_shared<MemoryFilePool>(capacity_bytes / ObjectCache::kMinLargeRowSize);
   return std::make_shared<ObjectCache>(
       capacity_bytes, std::bind_front(&MemoryFilePool::copy_bytes, std::move(files)));

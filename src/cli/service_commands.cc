@@ -11,6 +11,8 @@
 namespace dodeca {
 namespace {
 
+constexpr std::uint64_t kMaxDefaultCopyCacheBytes = 256 << 20;
+
 // 128 segments, 256 index files, and the connections of a small cluster.
 constexpr rlim_t kMinNodeDescriptorCount = 1024;
 
@@ -119,15 +121,19 @@ Result<Report> run_node(const Arguments& arguments) {
   }
   const std::uint64_t log_capacity_bytes =
       fast_directory->empty() ? capacity_bytes : arguments.get_size("fast-capacity");
-  const NodeOptions options{.name = arguments.get_text("name"),
-                            .rack = arguments.get_text("rack"),
-                            .listen_address = arguments.get_address("listen"),
-                            .capacity_bytes = capacity_bytes,
-                            .credentials = cluster->connection.credentials,
-                            .monitor_addresses = cluster->connection.monitor_addresses,
-                            .reserve_file_bytes = get_reserve_file_size(log_capacity_bytes),
-                            .fast_capacity_bytes = log_capacity_bytes,
-                            .file_system_id = file_system ? file_system->id : 0};
+  const NodeOptions options{
+      .name = arguments.get_text("name"),
+      .rack = arguments.get_text("rack"),
+      .listen_address = arguments.get_address("listen"),
+      .capacity_bytes = capacity_bytes,
+      .credentials = cluster->connection.credentials,
+      .monitor_addresses = cluster->connection.monitor_addresses,
+      .reserve_file_bytes = get_reserve_file_size(log_capacity_bytes),
+      .fast_capacity_bytes = log_capacity_bytes,
+      .file_system_id = file_system ? file_system->id : 0,
+      .copy_cache_bytes = arguments.is_specified("copy-cache-size")
+                              ? arguments.get_size("copy-cache-size")
+                              : std::min(capacity_bytes / 16, kMaxDefaultCopyCacheBytes)};
   return run_service(arguments, *cluster, "node", options.listen_address, *fast_directory,
                      [&](const auto& path, const auto& monitoring) {
                        return run_node_process(path, *fast_directory, options, monitoring);
@@ -172,7 +178,10 @@ std::vector<Parameter> make_node_parameters(Occurrence occurrence) {
           {.name = "fast-capacity",
            .type = ValueType::kSize,
            .description = "The quota of the fast directory",
-           .required_parameters = {"fast-directory"}}};
+           .required_parameters = {"fast-directory"}},
+          {"copy-cache-size", ValueType::kSize,
+           "The memory for read copies of small objects (default: 1/16 of the capacity, at most "
+           "256MiB)"}};
 }
 
 }  // namespace

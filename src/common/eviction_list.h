@@ -61,6 +61,7 @@ class LruMap {
   explicit LruMap(std::size_t max_weight) : max_weight_(max_weight) {}
 
   bool is_empty() const { return order_.is_empty(); }
+  std::size_t get_total_weight() const { return order_.get_total_weight(); }
   Entry& get_oldest() { return order_.get_oldest(); }
   auto begin() { return order_.begin(); }
   auto end() { return order_.end(); }

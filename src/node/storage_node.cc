@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "node/background/scrubber.h"
 #include "node/background/stage_collector.h"
+#include "node/copies/copy_service.h"
 #include "node/disk_ownership.h"
 #include "node/feature_upgrade.h"
 #include "node/history_admission.h"
@@ -62,6 +63,7 @@ class StorageNodeImplementation : public StorageNode {
         service_context_{*server_, connection_, *store_, table_, key_histories_},
         write_service_(service_context_, puller_, repairer_),
         read_service_(service_context_),
+        copy_service_(service_context_, options.copy_cache_bytes),
         list_service_(service_context_),
         audit_service_(service_context_, puller_, repairer_),
         piece_source_(*server_, runtime, *store_, table_),
@@ -110,6 +112,7 @@ class StorageNodeImplementation : public StorageNode {
   }
   void write_metrics(MetricsWriter& writer) const override {
     write_node_metrics(*connection_.get_map(), *store_, repairer_.get_traffic(), writer);
+    copy_service_.write_metrics(writer);
   }
   Store& get_store() override { return *store_; }
 
@@ -164,6 +167,7 @@ class StorageNodeImplementation : public StorageNode {
   ServiceContext service_context_;
   WriteService write_service_;
   ReadService read_service_;
+  CopyService copy_service_;
   ListService list_service_;
   AuditService audit_service_;
   PieceSource piece_source_;

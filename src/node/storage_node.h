@@ -24,6 +24,7 @@ struct NodeOptions {
   std::uint64_t fast_capacity_bytes = 0;
   CertificateSource get_certificates;  // May be empty.
   std::uint64_t file_system_id = 0;    // See NodeSpace.
+  std::size_t copy_cache_bytes = 0;    // The memory for read copies.
 };
 
 // The storage node process. Destroying it without stop is a crash.

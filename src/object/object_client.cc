@@ -2,6 +2,7 @@
 
 #include "object/bucket_deletion.h"
 #include "object/cache/caching_writer.h"
+#include "object/cache/home_client.h"
 #include "object/consensus/commands/abort.h"
 #include "object/consensus/commands/completion.h"
 #include "object/multipart/closed_upload_detection.h"
@@ -23,14 +24,14 @@ class QuorumClient final : public ObjectClient {
     context_.block_memory.reserver = std::move(options.block_reserver);
     if (context_.cache) {
       context_.witness.emplace(connection, context_.cache->get_feeds(), std::move(options.witness));
+      if (options.uses_read_copies) context_.homes = std::make_shared<HomeClient>(connection);
     }
   }
 
   std::unique_ptr<ObjectWriter> begin_write(ObjectKey key, WriteCondition condition,
                                             Requester* requester) override {
     if (!condition && context_.cache && key.kind == KeyKind::kObject) {
-      return std::make_unique<CachingWriter>(context_.connection, *context_.cache, std::move(key),
-                                             requester);
+      return std::make_unique<CachingWriter>(context_, std::move(key), requester);
     }
     return make_write(std::move(key), std::move(condition), requester);
   }

@@ -93,6 +93,7 @@ struct ObjectClientOptions {
   DeletionMarkPolicy mark_policy = DeletionMarkPolicy::kWait;
   std::shared_ptr<ObjectCache> cache;  // May be null. Clients of one cluster can share it.
   WitnessOptions witness;
+  bool uses_read_copies = false;  // Has an effect only with `cache`, whose capacity may be 0.
   // For the blocks of open_object and of its readers beyond what their caller reserves.
   BlockReserver block_reserver;
 };

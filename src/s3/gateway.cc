@@ -113,6 +113,7 @@ struct Gateway::Components {
       : backend(runtime, std::move(options.connection),
                 {.cache = std::move(options.cache),
                  .witness = {.post_callback = std::move(options.post_callback)},
+                 .uses_read_copies = true,
                  .block_reserver =
                      [this](std::size_t size) {
                        return service.get_memory_budget().try_reserve_blocks(size);

@@ -3,6 +3,7 @@
 #include "fuzz/sample_data.h"
 #include "monitor/recovery/backup.h"
 #include "protocol/bucket_protocol.h"
+#include "protocol/copy_protocol.h"
 #include "protocol/list_protocol.h"
 #include "protocol/reconciliation_protocol.h"
 #include "protocol/recovery_protocol.h"
@@ -149,7 +150,13 @@ Inputs make_node_seeds() {
   return encode_requests(
       PutBlocksRequest{header, kSampleWriteId, map.epoch, {make_sample_block()}},
       PutWriteRequest{header, make_sample_record(map.epoch), {make_sample_block()}, true},
-      GetTagRequest{header, kSampleKey}, CheckSealRequest{header},
+      GetTagRequest{header, kSampleKey}, CheckSealRequest{header}, GetCopyRequest{1, {}, 1},
+      PutCopyRequest{1,
+                     {},
+                     {},
+                     {1, {{1, 1}}},
+                     NodeId{0},
+                     ReadCopy{Buffer("record"), 1, 1, {Buffer("content")}}},
       ReadRequest{header, kSampleKey, {}, 1}, GetBlocksRequest{header, kSampleWriteId, 0, 1},
       LocateRequest{header, kSampleKey}, AuditRequest{header, kSampleWriteId},
       ListRequest{map.epoch, BucketId{1}, "k", "/", "k", 10},

@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import re
+import urllib.request
 from collections import Counter
 from pathlib import Path
 
@@ -41,6 +43,25 @@ def read_disk_counters(directory: Path) -> dict[str, int]:
         return {}
     fields = disk_path.read_text().split()
     return {name: int(fields[index]) * unit for name, (index, unit) in DISK_COUNTERS.items()}
+
+
+def count_reads_by_outcome(cluster: LocalCluster) -> "Counter[str]":
+    """Returns where the running gateways have found and validated the versions of their reads."""
+    pattern = r'^dodeca_gateway_cache_reads_total{outcome="(\w+)"} (\d+)'
+    counts: Counter[str] = Counter()
+    headers = {"Authorization": f"Bearer {cluster.query_json('viewer-token')['viewer_token']}"}
+    for process in cluster.read_description()["processes"]:
+        if process["role"] == "gateway":
+            request = urllib.request.Request(f"{process['monitoring_url']}/metrics", None, headers)
+            with urllib.request.urlopen(request, timeout=10) as file:
+                for outcome, count in re.findall(pattern, file.read().decode(), re.MULTILINE):
+                    counts[outcome] += int(count)
+    return counts
+
+
+def format_shares(counts: "Counter[str]") -> str:
+    total_count = max(1, sum(counts.values()))
+    return ", ".join(f"{name} {count / total_count:.1%}" for name, count in counts.items())
 
 
 def measure_usage(cluster: LocalCluster) -> "Counter[str]":

@@ -1,5 +1,6 @@
 #include "object/cache/announcement_feeds.h"
 
+#include <bit>
 #include <boost/container/small_vector.hpp>
 
 #include "common/rare_path.h"
@@ -12,6 +13,14 @@ constexpr Duration kMinRoundInterval = 2ms;
 constexpr Duration kMaxRoundInterval = 5ms;
 // A round begins earlier if this many reads wait for it.
 constexpr int kMaxReadsPerRound = 64;
+// An announcement is recent for one to two periods, in which a write commits and sends its copy.
+constexpr Duration kRecentPeriod = 15ms;
+constexpr std::size_t kMaxWindowCapacity = 1 << 16;
+
+// A mark has no bit for further voters, so their feeds never count.
+constexpr bool contains_feed(std::uint64_t feed_mask, std::size_t index) {
+  return index < 64 && (feed_mask >> index & 1) != 0;
+}
 
 }  // namespace
 
@@ -30,22 +39,73 @@ CleanMark AnnouncementFeeds::make_clean_mark(const ClusterMap& map) {
   return {++time_, map.header.witness_epoch};
 }
 
+std::vector<FeedCursor> AnnouncementFeeds::list_cursors() {
+  std::vector<FeedCursor> cursors;
+  const std::lock_guard lock(mutex_);
+  for (const Feed& feed : feeds_) {
+    if (feed.window.get_end().process_id != 0) cursors.push_back(feed.window.get_end());
+  }
+  return cursors;
+}
+
+std::uint64_t AnnouncementFeeds::get_clean_feed_mask(KeyHash key_hash, const ReadMark& mark) const {
+  std::uint64_t feed_mask = 0;
+  for (std::size_t index = 0; index < feeds_.size() && contains_feed(UINT64_MAX, index); ++index) {
+    for (const FeedCursor& cursor : mark.cursors) {
+      if (feeds_[index].window.is_clean_since(cursor, key_hash)) feed_mask |= 1ULL << index;
+    }
+  }
+  return feed_mask;
+}
+
+CleanMark AnnouncementFeeds::convert_mark(KeyHash key_hash, const ReadMark& mark) {
+  const std::lock_guard lock(mutex_);
+  const std::uint64_t feed_mask = get_clean_feed_mask(key_hash, mark);
+  if (std::cmp_less(std::popcount(feed_mask), get_majority())) return {};
+  // The indexes of the mask are those of the present voters.
+  if (mark.witness_epoch > witness_epoch_) return {};
+  return {++time_, mark.witness_epoch, feed_mask};
+}
+
+bool AnnouncementFeeds::is_recently_announced(KeyHash key_hash, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  advance_period(now);
+  return get_announcement_time(key_hash) > period_start_times_[0];
+}
+
+void AnnouncementFeeds::advance_period(TimePoint now) {
+  if (now < period_end_time_) return;
+  const bool was_idle = now >= period_end_time_ + kRecentPeriod;
+  period_start_times_ = {was_idle ? time_ : period_start_times_[1], time_};
+  period_end_time_ = now + kRecentPeriod;
+}
+
+void AnnouncementFeeds::begin_read(Read& read) {
+  const std::lock_guard lock(mutex_);
+  read.start_time = ++time_;
+}
+
 AnnouncementFeeds::ReadState AnnouncementFeeds::check_read(Read& read,
                                                            SubscriberHandle subscriber) {
   const std::lock_guard lock(mutex_);
   if (!read.start_time) read.start_time = ++time_;
   const LogicalTime start_time = *read.start_time;
-  if (get_announcement_time(read.key_hash) >= read.mark.time) return ReadState::kDirty;
-  if (read.mark.witness_epoch != witness_epoch_) return ReadState::kNoFeeds;
+  CleanMark mark = read.mark;
+  if (const ReadMark* copy_mark = read.copy_mark) {
+    mark = {time_ + 1, copy_mark->witness_epoch, get_clean_feed_mask(read.key_hash, *copy_mark)};
+  }
+  if (get_announcement_time(read.key_hash) >= mark.time) return ReadState::kDirty;
+  if (mark.witness_epoch != witness_epoch_) return ReadState::kNoFeeds;
 
   std::size_t answered_count = 0;
   std::size_t expected_count = 0;
-  for (const Feed& feed : feeds_) {
-    if (feed.start_time > read.mark.time) continue;
+  for (std::size_t index = 0; index < feeds_.size(); ++index) {
+    const Feed& feed = feeds_[index];
+    if (feed.start_time > mark.time || !contains_feed(mark.feed_mask, index)) continue;
     answered_count += feed.answered_time > start_time;
     expected_count += feed.answered_time > start_time || !feed.has_failed;
   }
-  const std::size_t majority = feeds_.size() / 2 + 1;
+  const std::size_t majority = get_majority();
   if (answered_count >= majority && confirmed_time_ > start_time) return ReadState::kConfirmed;
   if (expected_count < majority || is_suspended_) return ReadState::kNoFeeds;
   subscriber->earliest_start_time =
@@ -78,13 +138,16 @@ std::optional<AnnouncementFeeds::Round> AnnouncementFeeds::begin_round(const Clu
   if (request_count_ == 0 || now < get_next_round_time()) return std::nullopt;
   request_count_ = 0;
   last_round_time_ = now;
+  advance_period(now);
   round_interval_ = std::clamp(get_mean_owner_latency(), kMinRoundInterval, kMaxRoundInterval);
   if (map.header.witness_epoch < witness_epoch_) return std::nullopt;
   if (map.header.witness_epoch > witness_epoch_ || feeds_.empty()) {
     witness_epoch_ = map.header.witness_epoch;
     feeds_.clear();
     for (const MonitorInfo& monitor : map.header.monitors) {
-      if (monitor.is_voter) feeds_.push_back({monitor.id});
+      if (!monitor.is_voter) continue;
+      feeds_.push_back(
+          {monitor.id, FeedWindow(std::min(announcement_times_.size(), kMaxWindowCapacity))});
     }
   }
   return Round{++time_, witness_epoch_};
@@ -93,7 +156,7 @@ std::optional<AnnouncementFeeds::Round> AnnouncementFeeds::begin_round(const Clu
 FeedCursor AnnouncementFeeds::get_cursor(MonitorId monitor) {
   const std::lock_guard lock(mutex_);
   const Feed* feed = find_feed(monitor);
-  return feed != nullptr ? feed->cursor : FeedCursor{};
+  return feed != nullptr ? feed->window.get_end() : FeedCursor{};
 }
 
 // The polls of several rounds and threads overlap, and their responses arrive in any order.
@@ -105,15 +168,16 @@ void AnnouncementFeeds::record_poll(const Round& round, MonitorId monitor,
   feed->has_failed = response == nullptr;
   if (response == nullptr) return;
   const LogicalTime now = ++time_;
-  const FeedCursor& first = response->cursor;
-  if (first.process_id != feed->cursor.process_id || first.position > feed->cursor.position) {
-    count_rare_path(first.process_id == feed->cursor.process_id ? "feed restarts after a gap"
-                                                                : "feed starts with a new process");
-    *feed = {.monitor = monitor, .cursor = first, .start_time = now};
+  if (feed->window.is_discontinuous(*response)) {
+    count_rare_path(response->cursor.process_id == feed->window.get_end().process_id
+                        ? "feed restarts after a gap"
+                        : "feed starts with a new process");
+    feed->start_time = now;
+    feed->answered_time = 0;
+    feed->window.append_response(*response);  // Its backlog precedes every mark that it counts for.
   }
-  std::uint64_t& position = feed->cursor.position;
-  for (; position - first.position < response->key_hashes.size(); ++position) {
-    get_announcement_time(response->key_hashes[position - first.position]) = now;
+  for (const KeyHash key_hash : feed->window.append_response(*response)) {
+    get_announcement_time(key_hash) = now;
   }
   feed->answered_time = std::max(feed->answered_time, round.start_time);
 }

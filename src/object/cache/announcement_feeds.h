@@ -5,7 +5,8 @@
 #include <list>
 #include <mutex>
 
-#include "protocol/witness_protocol.h"
+#include "object/cache/feed_window.h"
+#include "protocol/copy_protocol.h"
 
 namespace dodeca {
 
@@ -17,6 +18,7 @@ using LogicalTime = std::uint64_t;
 struct CleanMark {
   LogicalTime time = 0;  // 0 if the version is not known to be clean.
   Epoch witness_epoch = 0;
+  std::uint64_t feed_mask = UINT64_MAX;  // By index, the voters for which that is known.
 };
 
 // What the threads of one gateway have learned from the monitors' announcements of writes, and when
@@ -36,7 +38,8 @@ class AnnouncementFeeds {
   struct Read {
     KeyHash key_hash = 0;
     CleanMark mark;
-    std::optional<LogicalTime> start_time;  // Set by the first check_read.
+    const ReadMark* copy_mark = nullptr;    // If set, it replaces `mark`.
+    std::optional<LogicalTime> start_time;  // Set by begin_read or the first check_read.
   };
   enum class ReadState : std::uint8_t {
     kConfirmed,  // No version above the cached one was committed before the read began.
@@ -58,6 +61,15 @@ class AnnouncementFeeds {
   void remove_subscriber(SubscriberHandle subscriber);
 
   CleanMark make_clean_mark(const ClusterMap& map);
+  // Returns the ends of the feeds, for a ReadMark.
+  std::vector<FeedCursor> list_cursors();
+  // Advances the cursors of `mark` for which the feeds are clean. The result is no mark unless
+  // those are a majority.
+  CleanMark convert_mark(KeyHash key_hash, const ReadMark& mark);
+  // A hint that a write of the key is running.
+  bool is_recently_announced(KeyHash key_hash, TimePoint now);
+
+  void begin_read(Read& read);
   // After kPending, `subscriber` is woken when the result may have changed.
   ReadState check_read(Read& read, SubscriberHandle subscriber);
   // Makes reads stop waiting until a round succeeds, unless one has since `read` began.
@@ -87,7 +99,7 @@ class AnnouncementFeeds {
  private:
   struct Feed {
     MonitorId monitor{};
-    FeedCursor cursor;
+    FeedWindow window;
     LogicalTime start_time = UINT64_MAX;  // It lacks no announcement that was received later.
     LogicalTime answered_time = 0;        // The start of the latest round that it has answered.
     bool has_failed = false;
@@ -98,6 +110,9 @@ class AnnouncementFeeds {
   LogicalTime& get_announcement_time(KeyHash key_hash) {
     return announcement_times_[key_hash % announcement_times_.size()];
   }
+  std::uint64_t get_clean_feed_mask(KeyHash key_hash, const ReadMark& mark) const;
+  std::size_t get_majority() const { return feeds_.size() / 2 + 1; }
+  void advance_period(TimePoint now);
   TimePoint get_next_round_time() const;
 
   const std::shared_ptr<const int> validation_token_ = std::make_shared<int>();
@@ -117,6 +132,10 @@ class AnnouncementFeeds {
   TimePoint last_round_time_;
   Duration round_interval_{};
   int request_count_ = 0;  // Since last_round_time_.
+
+  // The starts of the previous and the present period of the recent announcements.
+  std::array<LogicalTime, 2> period_start_times_{};
+  TimePoint period_end_time_;
 };
 
 }  // namespace dodeca

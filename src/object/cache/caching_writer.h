@@ -1,16 +1,17 @@
 #pragma once
 
-#include "object/cache/object_cache.h"
+#include "object/read/row_fetch.h"
 #include "object/write/two_round_write.h"
 
 namespace dodeca {
 
-// Writes an object, and then caches its version and a single row if the cache admits them.
+// Writes an object. Then it caches its version and a single row if the cache admits them, and sends
+// a copy to the key's home.
 class CachingWriter final : public ObjectWriter {
  public:
-  CachingWriter(ClusterConnection& connection, ObjectCache& cache, ObjectKey key,
-                Requester* requester)
-      : cache_(cache), write_(connection, std::move(key), requester) {}
+  // Requires: `context` has a cache.
+  CachingWriter(ReadContext& context, ObjectKey key, Requester* requester)
+      : context_(context), write_(context.connection, std::move(key), requester) {}
 
   void select_layout(BlobLayout layout, std::uint64_t expected_size) override {
     write_.select_layout(layout, expected_size);
@@ -20,9 +21,12 @@ class CachingWriter final : public ObjectWriter {
   const Version& get_version() const override { return write_.get_version(); }
 
  private:
-  ObjectCache& cache_;
+  bool uses_homes() const;
+  void send_copy(const WriteRecord& record, std::uint64_t key_hash);
+
+  ReadContext& context_;
   TwoRoundWrite write_;
-  BufferChain content_;  // All appended bytes, or none if the cache would refuse them.
+  BufferChain content_;  // All appended bytes, or none if nothing would keep them.
   std::uint64_t size_ = 0;
 };
 

@@ -11,6 +11,7 @@ constexpr std::uint64_t kMaxUnreadObjectSize = 64 << 10;
 constexpr RowIndex kMaxSmallBlobRowCount = 2;
 constexpr std::size_t kBytesPerAnnouncementSlot = 2 << 10;
 constexpr std::size_t kMaxAnnouncementSlotCount = 1 << 22;
+constexpr std::size_t kUncachedAnnouncementSlotCount = 1 << 16;
 
 // Each read of a key adds 1 to its stability, and each change that a read finds subtracts
 // kChangePenalty. So a key that changes more often than every fourth read is not validated.
@@ -89,9 +90,11 @@ ObjectCache::LockedPartition::LockedPartition(std::size_t capacity_bytes)
     : table(capacity_bytes), fetched_rows(2 * capacity_bytes / kRowSize) {}
 
 ObjectCache::ObjectCache(std::size_t capacity_bytes, RowCopier copy_large_row)
-    : copy_large_row_(std::move(copy_large_row)),
-      feeds_(
-          std::clamp(capacity_bytes / kBytesPerAnnouncementSlot, 1UL, kMaxAnnouncementSlotCount)) {
+    : has_capacity_(capacity_bytes > 0),
+      copy_large_row_(std::move(copy_large_row)),
+      feeds_(has_capacity_ ? std::clamp(capacity_bytes / kBytesPerAnnouncementSlot, 1UL,
+                                        kMaxAnnouncementSlotCount)
+                           : kUncachedAnnouncementSlotCount) {
   const auto partition_count =
       std::clamp<std::size_t>(capacity_bytes / kMinPartitionBytes, 1, kMaxPartitionCount);
   while (partitions_.size() < partition_count)
@@ -99,13 +102,15 @@ ObjectCache::ObjectCache(std::size_t capacity_bytes, RowCopier copy_large_row)
 }
 
 CachedVersion ObjectCache::find_version(const ObjectKey& key) {
+  if (!has_capacity_) return {};
   const CacheKey cache_key = make_version_key(key);
   LockedPartition& partition = get_partition(cache_key);
   const std::lock_guard lock(partition.mutex);
   CacheValue* value = find_version_value(partition.table, cache_key, key);
   if (value == nullptr) return {};
   value->stability = std::min(value->stability + 1, kMaxStability);
-  return {value->record, value->stability > 0, value->clean_mark};
+  return {value->record, value->stability > 0, value->clean_mark,
+          partition.running_writes.contains(cache_key.get_hash())};
 }
 
 CachedVersion ObjectCache::peek_version(const ObjectKey& key, WriteId id) {
@@ -119,6 +124,7 @@ CachedVersion ObjectCache::peek_version(const ObjectKey& key, WriteId id) {
 }
 
 bool ObjectCache::admit_write(const ObjectKey& key, std::uint64_t size) {
+  if (!has_capacity_) return false;
   const CacheKey cache_key = make_version_key(key);
   LockedPartition& partition = get_partition(cache_key);
   const std::lock_guard lock(partition.mutex);
@@ -129,6 +135,7 @@ bool ObjectCache::admit_write(const ObjectKey& key, std::uint64_t size) {
 }
 
 void ObjectCache::insert_version(const WriteRecord& record) {
+  if (!has_capacity_) return;
   const CacheKey cache_key = make_version_key(record.key);
   LockedPartition& partition = get_partition(cache_key);
   auto copy = std::make_shared<const WriteRecord>(record);
@@ -149,6 +156,7 @@ void ObjectCache::insert_version(const WriteRecord& record) {
 }
 
 void ObjectCache::mark_version_clean(const WriteRecord& record, CleanMark mark) {
+  if (!has_capacity_ || mark.time == 0) return;
   const CacheKey cache_key = make_version_key(record.key);
   LockedPartition& partition = get_partition(cache_key);
   const std::lock_guard lock(partition.mutex);
@@ -197,6 +205,7 @@ std::optional<BufferChain> ObjectCache::find_bytes(const BlobId& blob, ByteInter
 }
 
 bool ObjectCache::admit_row(const BlobReference& blob, RowIndex row) {
+  if (!has_capacity_) return false;
   const CacheKey cache_key = make_row_key(blob.id, row);
   LockedPartition& partition = get_partition(cache_key);
   const std::lock_guard lock(partition.mutex);

@@ -15,13 +15,14 @@ struct CachedVersion {
   // If false, the key changes so often that a validation is expected to cost more than it saves.
   bool is_stable = true;
   CleanMark clean_mark;
-  bool is_write_running = false;  // Set by peek_version only.
+  bool is_write_running = false;
 };
 
-// Who has validated the cached version that a read has returned.
-enum class CacheOutcome : std::uint8_t { kMonitors, kOwners, kMiss };
+// Who has validated the cached version or the home's copy that a read has returned.
+enum class CacheOutcome : std::uint8_t { kMonitors, kOwners, kMiss, kCopyMark, kCopyOwners };
 inline constexpr std::array kCacheOutcomeNames = {"validated_by_monitors", "validated_by_owners",
-                                                  "miss"};
+                                                  "miss", "copy_validated_by_monitors",
+                                                  "copy_validated_by_owners"};
 
 // The versions and decoded rows that the threads of one gateway share. Rows are immutable. A
 // version may be outdated, so a read must validate it: see object/cache/version_validator.h and
@@ -47,7 +48,8 @@ class ObjectCache {
   using RowCopier = std::function<Buffer(std::span<const Buffer> parts, std::size_t size)>;
   static constexpr std::size_t kMinLargeRowSize = 128 << 10;
 
-  // `copy_large_row` may be null. It gets the rows of at least kMinLargeRowSize.
+  // With a capacity of 0 it has only the feeds. `copy_large_row` may be null. It gets the rows of
+  // at least kMinLargeRowSize.
   explicit ObjectCache(std::size_t capacity_bytes, RowCopier copy_large_row = nullptr);
 
   // Counts as a read of `key`.
@@ -97,6 +99,7 @@ class ObjectCache {
   }
   void erase_first_rows(const WriteRecord& record);
 
+  const bool has_capacity_;
   const RowCopier copy_large_row_;
   std::deque<LockedPartition> partitions_;
   AnnouncementFeeds feeds_;

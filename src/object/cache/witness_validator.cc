@@ -12,6 +12,8 @@ constexpr Duration kConfirmationTimeout = 25ms;
 constexpr Duration kRequestTimeout = 1s;
 // Of the polls of one monitor, and of the seal checks. A frozen peer accumulates no more.
 constexpr int kMaxPendingCount = 8;
+// Reaches back to the cursors of the homes, so that a new feed can confirm their copies.
+constexpr std::uint32_t kInitialBacklogCount = 8192;
 
 }  // namespace
 
@@ -34,9 +36,13 @@ WitnessValidator::WitnessValidator(ClusterConnection& connection, AnnouncementFe
         options_.post_callback ? options_.post_callback(notify) : notify();
       })) {}
 
-Task<bool> WitnessValidator::confirm_version(KeyHash key_hash, CleanMark mark) {
+void WitnessValidator::begin_read(AnnouncementFeeds::Read& read) {
+  feeds_.begin_read(read);
+  request_round();
+}
+
+Task<bool> WitnessValidator::confirm_read(AnnouncementFeeds::Read& read) {
   using enum AnnouncementFeeds::ReadState;
-  AnnouncementFeeds::Read read{key_hash, mark};
   TimePoint request_time = runtime_.get_time();
   const TimePoint deadline = request_time + kConfirmationTimeout;
   while (true) {
@@ -82,7 +88,8 @@ void WitnessValidator::start_round() {
   const PollFeedRequest request{.placement_id = map->header.placement_id,
                                 .witness_epoch = round->witness_epoch,
                                 .group = group,
-                                .ownership_epoch = get_ownership_epoch(*map, group)};
+                                .ownership_epoch = get_ownership_epoch(*map, group),
+                                .initial_backlog_count = kInitialBacklogCount};
   for (const MonitorInfo& monitor : map->header.monitors) {
     if (!monitor.is_voter) continue;
     ++state->voter_count;

@@ -36,9 +36,11 @@ class WitnessValidator {
     return feeds_.count_running_validations() >= options_.min_concurrency &&
            feeds_.get_mean_owner_latency() >= options_.min_owner_latency;
   }
-  // Returns true only if no write of the key that was staged after `mark` had sent a commit before
-  // the call. After false, the owners must validate the version.
-  Task<bool> confirm_version(KeyHash key_hash, CleanMark mark);
+  // Optional: lets the round of `read` run while the caller fetches its mark.
+  void begin_read(AnnouncementFeeds::Read& read);
+  // Returns true only if no write of the key that was staged after the mark had sent a commit
+  // before the first of these two calls. After false, the owners must validate the version.
+  Task<bool> confirm_read(AnnouncementFeeds::Read& read);
 
  private:
   struct RoundState;

@@ -7,8 +7,6 @@ namespace {
 
 // An object of up to 1 MiB takes one round trip.
 constexpr RowIndex kFirstRowCount = 2;
-// A caller reserves this much before it knows the size of the object.
-constexpr std::size_t kCallerReservationSize = 128 << 10;
 // Players ask for the whole rest of a video, and often abandon that after its first bytes.
 constexpr std::uint64_t kMaxPrefetchedRangeSize = 32 << 20;
 

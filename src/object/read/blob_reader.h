@@ -4,6 +4,9 @@
 
 namespace dodeca {
 
+// A caller reserves this much before it knows the size of the object.
+inline constexpr std::size_t kCallerReservationSize = 128 << 10;
+
 // Returns how many rows of `range` the first round of a read asks for.
 RowIndex get_first_row_count(const ByteRange& range);
 

@@ -11,6 +11,7 @@
 
 namespace dodeca {
 
+class HomeClient;
 struct RetainerRegistry;
 
 // What the reads of one client share.
@@ -18,6 +19,7 @@ struct ReadContext {
   ClusterConnection& connection;
   std::shared_ptr<ObjectCache> cache;       // May be null.
   std::optional<WitnessValidator> witness;  // Present with `cache`.
+  std::shared_ptr<HomeClient> homes;        // Null without read copies, which need `cache`.
   VersionValidator validator{connection};
   HedgePolicy first_round_policy{3ms, 15ms};
   HedgePolicy batch_policy{10ms, 100ms};

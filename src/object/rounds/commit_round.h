@@ -6,12 +6,14 @@ namespace dodeca {
 
 // Saves `record`, which has its version. Requires: its pieces, if any, were staged under `route`.
 inline Task<Status> run_commit_round(ClusterConnection& connection, const GroupRoute& route,
-                                     RecordTransfer& transfer, WriteRecord record) {
+                                     RecordTransfer& transfer, WriteRecord record,
+                                     ResponseObserver observe_response = {}) {
   PutWriteRequest request{.record = std::move(record)};
   if (transfer.arrival_time) {
     request.request_age = connection.get_runtime().get_time() - *transfer.arrival_time;
   }
-  return run_record_round(connection, route, transfer, std::move(request));
+  return run_record_round(connection, route, transfer, std::move(request),
+                          std::move(observe_response));
 }
 
 // Runs the commit and the notice for `record`, and then for `upload_tombstone`, which closes the

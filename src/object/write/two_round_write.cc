@@ -1,6 +1,7 @@
 #include "object/write/two_round_write.h"
 
 #include "common/rare_path.h"
+#include "object/cache/commit_validation.h"
 #include "object/read/quorum_read.h"
 #include "object/rounds/commit_round.h"
 #include "object/rounds/notice_round.h"
@@ -32,8 +33,11 @@ Task<Status> TwoRoundWrite::run_attempt(const GroupRoute& route) {
       co_return co_await finish_as_overwritten(route);
   }
   phase_ = Phase::kCommitting;
+  CommitValidation validation(connection_, version_.tag);
   DODECA_CO_RETURN_IF_ERROR(
-      co_await run_commit_round(connection_, route, transfer_, get_committed_record()));
+      co_await run_commit_round(connection_, route, transfer_, get_committed_record(),
+                                std::bind_front(&CommitValidation::add_response, &validation)));
+  read_mark_ = validation.take_mark(route);
   if (transfer_.has_other_versions) send_saved_notice(connection_, route, get_committed_record());
   co_return Status{};
 }

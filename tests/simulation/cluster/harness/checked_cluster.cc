@@ -93,7 +93,8 @@ void CheckedCluster::check_operations_succeed() {
   };
   for (int index = 0; index < workload.get_key_count(); ++index) {
     require_success(OperationKind::kGet, index);
-    if (get_options().cache_bytes > 0) require_success(OperationKind::kGet, index, &get_operator());
+    if (get_options().uses_validated_reads())
+      require_success(OperationKind::kGet, index, &get_operator());
   }
   for (const OperationKind kind :
        {OperationKind::kList, OperationKind::kDelete, OperationKind::kPut, OperationKind::kPut,

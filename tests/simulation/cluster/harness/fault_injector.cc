@@ -427,7 +427,7 @@ bool FaultInjector::read_from_outdated_owners() {
   const MachineList readers = subtract_machines(cluster_.get_gateways(), {write.gateway});
   const Operation read{draw_choice(random_, {OperationKind::kGet, OperationKind::kHead}),
                        random_.draw_element(readers), write.key_index};
-  if (cluster_.get_options().cache_bytes == 0) return false;
+  if (!cluster_.get_options().uses_validated_reads()) return false;
   const Duration step = 4 * cluster_.get_options().get_max_step_latency();
   cluster_.workload.suspend_bursts(3 * step);
   schedule_step(step, [=, this] { cluster_.workload.start_operation(read); });

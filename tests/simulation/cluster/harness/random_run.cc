@@ -55,6 +55,7 @@ ClusterOptions draw_cluster_options(Random& random) {
     options.index_miss_probability = draw_choice(index_random, {0.1, 0.5, 1.0});
     options.index_filter_miss_probability = draw_choice(index_random, {0.0, 0.2});
   }
+  options.copy_cache_bytes = draw_choice(index_random, {0, 64 << 10, 8 << 20, 8 << 20});
   return options;
 }
 

@@ -143,9 +143,10 @@ void SimulatedCluster::start_machine(Machine& machine) {
 }
 
 ObjectClientOptions SimulatedCluster::make_client_options(Machine& gateway) {
-  if (options_.cache_bytes == 0 || &gateway == operator_) return {};
+  if (!options_.uses_validated_reads() || &gateway == operator_) return {};
   ObjectClientOptions options{.cache = std::make_shared<ObjectCache>(options_.cache_bytes),
-                              .witness = options_.witness};
+                              .witness = options_.witness,
+                              .uses_read_copies = options_.copy_cache_bytes > 0};
   if (!options_.shares_cache || (&gateway != gateways_[0] && &gateway != gateways_[1])) {
     return options;
   }
@@ -206,7 +207,8 @@ Task<> SimulatedCluster::run_node(Machine& machine) {
       {machine.name, machine.rack, machine.address,
        machine.capacity_bytes.value_or(options_.node_capacity_bytes), make_credentials(),
        list_monitor_addresses(), options_.reserve_file_bytes, options_.index_cache_bytes,
-       fast_directory, options_.fast_capacity_bytes});
+       fast_directory, options_.fast_capacity_bytes, /*get_certificates=*/{}, /*file_system_id=*/0,
+       options_.copy_cache_bytes});
   disk_options.forbids_blocking_index_access = true;
   if (node) machine.node = &process.adopt_object(std::move(*node));
   const Error error = node ? co_await machine.node->wait_for_failure() : node.error();

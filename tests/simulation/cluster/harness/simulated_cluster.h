@@ -26,6 +26,8 @@ struct ClusterOptions {
   // Of one message and one disk operation, without the long delays.
   Duration get_max_step_latency() const { return network.latency.maximum + disk_latency.maximum; }
 
+  bool uses_validated_reads() const { return cache_bytes > 0 || copy_cache_bytes > 0; }
+
   int rack_count = 12;
   int node_count = 12;    // Node i is in rack i modulo rack_count.
   int monitor_count = 5;  // Monitor i is in rack i.
@@ -43,6 +45,7 @@ struct ClusterOptions {
   std::uint64_t reserve_file_bytes = 0;   // Of each node.
   std::size_t index_cache_bytes = 0;      // Of each node. 0 for the default.
   std::size_t cache_bytes = 0;            // Of each gateway.
+  std::size_t copy_cache_bytes = 0;       // Of each node. If 0, the gateways use no read copies.
   // The first two gateways share their cache and its feeds, as the threads of one process do.
   bool shares_cache = false;
   WitnessOptions witness;

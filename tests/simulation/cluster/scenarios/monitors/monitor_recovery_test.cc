@@ -4,6 +4,8 @@
 #include "monitor/recovery/backup.h"
 #include "monitor/recovery/recovered_state.h"
 #include "monitor/recovery/recovery.h"
+#include "object/cache/home_client.h"
+#include "record/group_range.h"
 #include "simulation/cluster/harness/convergence.h"
 #include "simulation/cluster/workloads/workload.h"
 
@@ -497,6 +499,7 @@ TEST_P(MonitorRecoveryTest, KeepsNodeRecordsThatAreNewerThanTheBackup) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MonitorRecoveryTest, testing::Range(0, 4));
 
+// The second half of the seeds read a home's copy instead of a cached version.
 class CachedRecoveryTest : public MonitorRecoveryTest {
  protected:
   CachedRecoveryTest()
@@ -505,7 +508,8 @@ class CachedRecoveryTest : public MonitorRecoveryTest {
                              .settings = {{"down_out_timeout", "10s"},
                                           {"urgent_down_out_timeout", "5s"},
                                           {"rack_down_out_timeout", "10s"}},
-                             .cache_bytes = 1 << 20,
+                             .cache_bytes = GetParam() < 4 ? 1UL << 20 : 0,
+                             .copy_cache_bytes = GetParam() < 4 ? 0 : 1UL << 20,
                              .witness = kEagerWitness}) {}
 
   bool run_operation(OperationKind kind, Machine& gateway) {
@@ -528,7 +532,10 @@ TEST_P(CachedRecoveryTest, OldMajorityValidatesNoCachedVersion) {
 
   const MachineList old_monitors = cluster_.get_monitors();
   const auto list_owners = [&] { return cluster_.list_owners(workload_.get_key(0)); };
-  const MachineList owners = list_owners();
+  MachineList owners = list_owners();
+  if (cluster_.get_options().copy_cache_bytes > 0) {
+    std::swap(owners[0], owners[get_home_slots(compute_long_key_hash(workload_.get_key(0)))[0]]);
+  }
   Partition partition{old_monitors, cluster_.list_machines()};
   partition.victims.insert(partition.victims.end(), owners.begin(), owners.begin() + 4);
   partition.victims.push_back(&reader);
@@ -553,7 +560,7 @@ TEST_P(CachedRecoveryTest, OldMajorityValidatesNoCachedVersion) {
   restart_machines({&reader, &cluster_.get_operator()});
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, CachedRecoveryTest, testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, CachedRecoveryTest, testing::Range(0, 8));
 
 }  // namespace
 }  // namespace dodeca

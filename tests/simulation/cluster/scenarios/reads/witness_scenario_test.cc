@@ -1,108 +1,21 @@
-#include <gtest/gtest.h>
+#include "simulation/cluster/scenarios/reads/witness_scenario.h"
 
-#include "common/rare_path.h"
 #include "protocol/recovery_protocol.h"
-#include "simulation/cluster/harness/checked_cluster.h"
 
 namespace dodeca {
 namespace {
 
-using enum OperationKind;
+const auto kSources = testing::Values(VersionSource::kCache, VersionSource::kHome);
 
-constexpr int kOtherKey = 1;
-
-// The reader has a clean version of key 0. The check of the history finds a stale read.
-// tools/remove_rules.py names the rule that each test needs.
-class WitnessScenarioTest : public testing::Test {
+class WitnessScenarioTest : public WitnessScenario,
+                            public testing::WithParamInterface<VersionSource> {
  protected:
-  static ClusterOptions make_options() {
-    return {.node_count = 24,
-            .gateway_count = 3,
-            .group_count = 2,
-            .cache_bytes = 1 << 20,
-            .witness = kEagerWitness,
-            .announcement_capacity = 8};
-  }
-
-  explicit WitnessScenarioTest(ClusterOptions options = make_options())
-      : cluster_(1, std::move(options)) {
-    rare_path_counts = &path_counts_;
-  }
-  ~WitnessScenarioTest() override { rare_path_counts = nullptr; }
-
-  void SetUp() override {
-    ASSERT_TRUE(run_operation(kPut, writer_));
-    run_for(1s);
-    ASSERT_TRUE(read_until_confirmed());
-  }
-  void TearDown() override {
-    cluster_.workload.check_history();
-    EXPECT_EQ(cluster_.report.violation, "");
-  }
-
-  void run_for(Duration duration) { cluster_.simulator.run_for(duration); }
-  bool run_operation(OperationKind kind, Machine& gateway, int key_index = 0) {
-    return cluster_.run_operation({kind, &gateway, key_index, 100});
-  }
-  // Unlike run_operation, it does not wait for operations that were already pending.
-  void read_concurrently(int key_index, Duration duration) {
-    cluster_.workload.start_operation({kGet, &reader_, key_index});
-    run_for(duration);
-  }
-  void wait_for_operations() {
-    ASSERT_TRUE(
-        cluster_.wait_until([&] { return cluster_.workload.get_pending_count() == 0; }, 1min));
-  }
-  std::uint64_t count_confirmed_reads() {
-    return path_counts_["witness confirms a cached version"];
-  }
-  bool read_until_confirmed(int key_index = 0) {
-    const std::uint64_t initial_count = count_confirmed_reads();
-    for (int index = 0; index < 20 && count_confirmed_reads() == initial_count; ++index) {
-      EXPECT_TRUE(run_operation(kGet, reader_, key_index));
-    }
-    return count_confirmed_reads() > initial_count;
-  }
-  MachineList list_owners(int first_slot, int end_slot) {
-    const MachineList owners = cluster_.list_owners(cluster_.workload.get_key(0));
-    return {owners.begin() + first_slot, owners.begin() + end_slot};
-  }
-  MachineList list_monitors(int first_index, int end_index) {
-    return {monitors_.begin() + first_index, monitors_.begin() + end_index};
-  }
-  // Its map subscription lags without a bound.
-  static void freeze_map(Machine& gateway) {
-    gateway.connection->get_map_history().set_seal_epoch(UINT64_MAX);
-  }
-  // The quorums of 3 old voters and of 4 of the 7 new ones need not intersect.
-  void add_two_monitors(const MachineList& unreachable_machines) {
-    for (const MonitorId id : {MonitorId{6}, MonitorId{7}}) {
-      Machine& monitor = cluster_.add_monitor(id);
-      if (!unreachable_machines.empty()) cluster_.add_partition({unreachable_machines, {&monitor}});
-      cluster_.start_machine(monitor);
-      ASSERT_TRUE(
-          cluster_.call_leader(AddMonitorRequest{id, monitor.name, monitor.rack, monitor.address}));
-    }
-    run_for(3s);
-  }
-  template <class Request>
-  Result<typename Request::Response> call_machine(const Machine& machine, Request request) {
-    const auto call = [](RpcClient& client, Address address,
-                         Request request) -> Task<Result<typename Request::Response>> {
-      co_return co_await client.call(address, request, 100ms);
-    };
-    return cluster_.simulator.run_task(
-        *writer_.process, call(writer_.connection->get_rpc_client(), machine.address, request));
-  }
-
-  RarePathCounts path_counts_;
-  CheckedCluster cluster_;
-  Machine& reader_ = *cluster_.get_gateways()[0];
-  Machine& writer_ = *cluster_.get_gateways()[2];
-  const MachineList monitors_ = cluster_.get_monitors();
+  WitnessScenarioTest() : WitnessScenario(make_options(GetParam())) {}
 };
 
-TEST_F(WitnessScenarioTest, EveryKindOfWriteMakesTheVersionDirty) {
+INSTANTIATE_TEST_SUITE_P(Sources, WitnessScenarioTest, kSources);
+
+TEST_P(WitnessScenarioTest, EveryKindOfWriteMakesTheVersionDirty) {
   for (Machine* gateway : {&writer_, &reader_}) {
     ASSERT_TRUE(run_operation(kPut, *gateway));
     EXPECT_TRUE(read_until_confirmed());
@@ -113,7 +26,7 @@ TEST_F(WitnessScenarioTest, EveryKindOfWriteMakesTheVersionDirty) {
   }
 }
 
-TEST_F(WitnessScenarioTest, WritesOfOtherKeysAndNewMapsLeaveTheVersionClean) {
+TEST_P(WitnessScenarioTest, WritesOfOtherKeysAndNewMapsLeaveTheVersionClean) {
   const std::uint64_t initial_count = count_confirmed_reads();
   for (std::uint64_t index = 0; index < 20; ++index) {
     ASSERT_TRUE(run_operation(kPut, writer_, kOtherKey));
@@ -123,7 +36,7 @@ TEST_F(WitnessScenarioTest, WritesOfOtherKeysAndNewMapsLeaveTheVersionClean) {
   EXPECT_EQ(count_confirmed_reads() - initial_count, 20);
 }
 
-TEST_F(WitnessScenarioTest, RestartOfOneMonitorLeavesTheVersionClean) {
+TEST_P(WitnessScenarioTest, RestartOfOneMonitorLeavesTheVersionClean) {
   cluster_.crash_machine(*monitors_[4], CrashMode::kKill);
   cluster_.start_machine(*monitors_[4]);
   run_for(3s);
@@ -132,7 +45,7 @@ TEST_F(WitnessScenarioTest, RestartOfOneMonitorLeavesTheVersionClean) {
   EXPECT_EQ(count_confirmed_reads() - initial_count, 5);
 }
 
-TEST_F(WitnessScenarioTest, ReadsStopWaitingForFrozenMonitorsAndResume) {
+TEST_P(WitnessScenarioTest, ReadsStopWaitingForFrozenMonitorsAndResume) {
   for (Machine* monitor : monitors_) cluster_.set_paused(*monitor, true);
   ASSERT_TRUE(run_operation(kGet, reader_));
   read_concurrently(0, 5ms);
@@ -142,13 +55,20 @@ TEST_F(WitnessScenarioTest, ReadsStopWaitingForFrozenMonitorsAndResume) {
   EXPECT_TRUE(read_until_confirmed());
 }
 
-// The parameter is the number of owners that have the staged write while the reader validates.
-class PartialStageTest : public WitnessScenarioTest, public testing::WithParamInterface<int> {};
+// The first parameter is the number of owners that have the staged write while the reader
+// validates.
+class PartialStageTest : public WitnessScenario,
+                         public testing::WithParamInterface<std::tuple<int, VersionSource>> {
+ protected:
+  PartialStageTest() : WitnessScenario(make_options(std::get<VersionSource>(GetParam()))) {}
+};
 
-INSTANTIATE_TEST_SUITE_P(Witness, PartialStageTest, testing::Values(6, 7));
+INSTANTIATE_TEST_SUITE_P(Witness, PartialStageTest,
+                         testing::Combine(testing::Values(6, 7), kSources));
 
 TEST_P(PartialStageTest, ValidationDuringTheStageDoesNotHideTheWrite) {
-  const auto write_partition = cluster_.add_partition({{&writer_}, list_owners(GetParam(), 12)});
+  const auto write_partition =
+      cluster_.add_partition({{&writer_}, list_owners(std::get<int>(GetParam()), 12)});
   cluster_.add_partition({{&reader_}, list_owners(0, 6)});
   cluster_.workload.start_operation({kPut, &writer_, 0, 100});
   run_for(20ms);
@@ -161,7 +81,7 @@ TEST_P(PartialStageTest, ValidationDuringTheStageDoesNotHideTheWrite) {
   EXPECT_FALSE(run_operation(kGet, reader_));
 }
 
-TEST_F(WitnessScenarioTest, WriteDuringAValidationLeavesTheVersionDirty) {
+TEST_P(WitnessScenarioTest, WriteDuringAValidationLeavesTheVersionDirty) {
   ASSERT_TRUE(run_operation(kPut, reader_, kOtherKey));
   run_for(1s);
   const auto partition =
@@ -177,7 +97,7 @@ TEST_F(WitnessScenarioTest, WriteDuringAValidationLeavesTheVersionDirty) {
 }
 
 // It is the only monitor in the quorums of both the writer and the reader.
-TEST_F(WitnessScenarioTest, RestartedMonitorDoesNotVouchForAnOlderVersion) {
+TEST_P(WitnessScenarioTest, RestartedMonitorDoesNotVouchForAnOlderVersion) {
   // This version becomes clean after every feed has started.
   run_for(1s);
   ASSERT_TRUE(run_operation(kPut, writer_));
@@ -192,7 +112,7 @@ TEST_F(WitnessScenarioTest, RestartedMonitorDoesNotVouchForAnOlderVersion) {
   EXPECT_TRUE(read_until_confirmed());
 }
 
-TEST_F(WitnessScenarioTest, DroppedAnnouncementIsNoticed) {
+TEST_P(WitnessScenarioTest, DroppedAnnouncementIsNoticed) {
   ASSERT_TRUE(run_operation(kPut, writer_));
   for (int index = 0; index < 8; ++index) ASSERT_TRUE(run_operation(kPut, writer_, kOtherKey));
   EXPECT_TRUE(read_until_confirmed());
@@ -200,7 +120,7 @@ TEST_F(WitnessScenarioTest, DroppedAnnouncementIsNoticed) {
 }
 
 // The reader, 2 monitors and the owners of the other group miss the change of the voters.
-TEST_F(WitnessScenarioTest, QuorumOfFormerVotersConfirmsNothing) {
+TEST_P(WitnessScenarioTest, QuorumOfFormerVotersConfirmsNothing) {
   MachineList old_side = cluster_.get_nodes();
   std::erase_if(old_side,
                 [&](Machine* node) { return std::ranges::count(list_owners(0, 12), node); });
@@ -223,7 +143,7 @@ TEST_F(WitnessScenarioTest, QuorumOfFormerVotersConfirmsNothing) {
   EXPECT_EQ(count_confirmed_reads(), initial_count);
 }
 
-TEST_F(WitnessScenarioTest, WriterCannotAnnounceToFormerVoters) {
+TEST_P(WitnessScenarioTest, WriterCannotAnnounceToFormerVoters) {
   // A write in progress, whose gateway therefore does not wait for a recent map.
   const std::unique_ptr<ObjectWriter> write =
       writer_.client->begin_write(cluster_.workload.get_key(0));
@@ -237,8 +157,25 @@ TEST_F(WitnessScenarioTest, WriterCannotAnnounceToFormerVoters) {
   EXPECT_TRUE(run_operation(kGet, reader_));
 }
 
+// The last two monitors lack the announcement, and become a majority.
+TEST_P(WitnessScenarioTest, MarkOfFormerVotersCountsForNothing) {
+  ASSERT_TRUE(run_operation(kPut, writer_, kOtherKey));
+  const auto partition = cluster_.add_partition({{&writer_}, list_monitors(3, 5)});
+  ASSERT_TRUE(run_operation(kPut, writer_));
+  cluster_.crash_machine(writer_, CrashMode::kKill);
+  cluster_.remove_partition(partition);
+  for (Machine* monitor : list_monitors(0, 2)) {
+    ASSERT_FALSE(cluster_.call_leader(RemoveMonitorRequest{monitor->name}).value().refusal);
+    run_for(3s);
+  }
+  // Starts the feeds of the new voters.
+  ASSERT_TRUE(read_until_confirmed(kOtherKey));
+  run_for(2s);
+  EXPECT_TRUE(read_until_confirmed());
+}
+
 // The recovery was interrupted, so the owners still have the map of the old monitors.
-TEST_F(WitnessScenarioTest, SealedOwnersFailTheSealCheck) {
+TEST_P(WitnessScenarioTest, SealedOwnersFailTheSealCheck) {
   for (const Machine* node : cluster_.get_nodes()) {
     if (node->rack <= "r04") continue;
     ASSERT_TRUE(call_machine(
@@ -248,14 +185,14 @@ TEST_F(WitnessScenarioTest, SealedOwnersFailTheSealCheck) {
 }
 
 // The leader is cut off as it commits, so the followers hold the entry without having applied it.
-class UnappliedEntryTest : public WitnessScenarioTest {
+class UnappliedEntryTest : public WitnessScenario {
  protected:
   static ClusterOptions make_rebuild_options() {
-    ClusterOptions options = make_options();
+    ClusterOptions options = make_options(VersionSource::kCache);
     options.settings = {{"down_out_timeout", "10s"}, {"urgent_down_out_timeout", "5s"}};
     return options;
   }
-  UnappliedEntryTest() : WitnessScenarioTest(make_rebuild_options()) {}
+  UnappliedEntryTest() : WitnessScenario(make_rebuild_options()) {}
 
   int count_confirmations_after(std::function<bool(const ClusterMap&)> predicate) {
     const ClusterMap map = cluster_.get_map();
@@ -289,10 +226,10 @@ TEST_F(UnappliedEntryTest, WitnessDoesNotConfirmReplacedOwners) {
             2);
 }
 
-class WitnessConcurrencyTest : public WitnessScenarioTest {
+class WitnessConcurrencyTest : public WitnessScenario {
  protected:
   WitnessConcurrencyTest()
-      : WitnessScenarioTest({.gateway_count = 3, .cache_bytes = 1 << 20, .shares_cache = true}) {}
+      : WitnessScenario({.gateway_count = 3, .cache_bytes = 1 << 20, .shares_cache = true}) {}
   void SetUp() override { ASSERT_TRUE(run_operation(kPut, writer_)); }
 };
 
