@@ -16,8 +16,7 @@ std::uint32_t compute_content_checksum(const ReadCopy& copy) {
 
 bool is_content_copyable(const WriteRecord& record) {
   return record.blobs.size() == 1 && !record.has_tails() &&
-         record.blobs.front().size <= kMaxCopySize &&
-         record.blobs.front().layout == BlobLayout::kReedSolomon8Plus4;
+         record.blobs.front().size <= kMaxCopySize;
 }
 
 ReadCopy encode_copy(const WriteRecord& record, BufferChain content) {
