@@ -46,7 +46,8 @@ struct ShardModel {
     remove_superseded_writes(record.key);
     const std::map<Tag, WriteRecord> versions = find_versions(record.key);
     PutWriteResult result{.has_pieces = writes.contains(record.id) && has_pieces(record),
-                          .is_superseded = !writes.contains(record.id)};
+                          .is_superseded = !writes.contains(record.id),
+                          .has_staged_writes = has_staged_writes(record.key)};
     for (const auto& [tag, version] : versions) {
       result.highest_tag = tag;
       result.has_other_versions |= version.id != record.id;
