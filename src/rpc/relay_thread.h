@@ -15,6 +15,7 @@ struct RelayPeer {
 
   const Address address;
   const std::size_t thread_index;
+  const std::size_t index;  // Among the peers of that thread.
   std::atomic<TimePoint> unresponsive_since = kResponsive;
   // Set by a caller that has found the peer silent, which makes the relay thread probe it.
   std::atomic<bool> is_watched = false;
@@ -62,6 +63,8 @@ class RelayThread {
   void post_calls(ReplySink& sink, std::vector<RelayCall>& calls);
   // Makes the thread refresh the silence of `peer`.
   void watch_peer(RelayPeer& peer);
+  // Returns whether most of the recent calls went to peers that poll periodically.
+  bool has_periodic_peers() const { return has_periodic_peers_; }
 
  private:
   class Loop;
@@ -76,6 +79,7 @@ class RelayThread {
   // Requires: mutex_ is held.
   void wake_loop();
 
+  std::atomic<bool> has_periodic_peers_ = false;
   std::mutex mutex_;  // Guards the members below.
   Inbox inbox_;
   Loop* idle_loop_ = nullptr;  // Set while the loop waits for the inbox.

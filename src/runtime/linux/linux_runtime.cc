@@ -7,6 +7,7 @@
 #include <atomic>
 #include <csignal>
 #include <random>
+#include <thread>
 
 #include "runtime/linux/callback_queue.h"
 #include "runtime/linux/linux_directory.h"
@@ -19,6 +20,12 @@
 
 namespace dodeca {
 namespace {
+
+constexpr Duration kDelayedPollInterval = 1ms;
+// Between periodic polls, nearby timers share a wake-up with each other and with the next poll.
+constexpr Duration kTimerSlack = 500us;
+constexpr Duration kMaxTimerDelay = 3ms;
+constexpr Duration kSharedRequestTimeout = 50ms;
 
 FileDescriptor create_required_event_descriptor() {
   FileDescriptor descriptor = create_event_descriptor();
@@ -61,6 +68,8 @@ class EpollRuntime final : public LinuxRuntime {
     fill_secure_random({reinterpret_cast<char*>(entropy.data()), sizeof(entropy)});
     std::seed_seq seed(entropy.begin(), entropy.end());
     random_.seed(seed);
+    // Different phases spread the wake-ups and the syncs of the processes of a machine.
+    poll_schedule_.origin += Duration(random_() % PollPacer::kMaxInterval.count());
   }
 
   TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
@@ -71,6 +80,8 @@ class EpollRuntime final : public LinuxRuntime {
   }
   Network& get_network() override { return network_; }
   Duration get_cpu_delay() const override { return monitor_.get_cpu_delay(); }
+  PollSchedule get_poll_schedule() const override { return poll_schedule_; }
+  void allow_poll_delays(TimePoint end_time) override { poll_delay_end_time_ = end_time; }
   void set_priority(ThreadPriority priority) override {
     if (std::exchange(priority_, priority) != priority) set_thread_priority(priority);
   }
@@ -105,8 +116,8 @@ class EpollRuntime final : public LinuxRuntime {
     run_ready_tasks();
     monitor_.record_loop_start();
     for (TimePoint poll_time = get_time(), end_time = poll_time; !scope.empty();) {
-      end_time = delay_poll(poll_time, end_time);
-      poller_.poll_events(std::max(get_next_deadline(), end_time) - end_time);
+      if (coalesces_polls_) update_poll_schedule(end_time);
+      wait_for_events(poll_time, end_time);
       poll_time = get_time();
       // Input goes before timers, so that a reply that arrived in time beats its timeout.
       run_ready_tasks();
@@ -117,24 +128,38 @@ class EpollRuntime final : public LinuxRuntime {
     }
   }
 
-  // Returns the time afterwards.
-  TimePoint delay_poll(TimePoint last_poll_time, TimePoint now) {
-    if (!coalesces_polls_ ||
-        get_scheduler().get_last_shared_request_time() > now - PollPacer::kMaxInterval)
-      return now;
+  void update_poll_schedule(TimePoint now) {
     const std::uint64_t request_count = get_scheduler().get_client_request_count();
-    poll_pacer_.record_poll(request_count - std::exchange(polled_request_count_, request_count));
-    const Duration interval = poll_pacer_.get_interval(get_cpu_delay(), monitor_.get_run_time());
-    const auto delay =
-        std::chrono::round<std::chrono::milliseconds>(last_poll_time + interval - now);
-    if (delay <= 0ms || get_next_deadline() <= now) return now;
-    poller_.wait_for_urgent_input(std::min<Duration>(delay, get_next_deadline() - now));
-    return get_time();
+    poll_pacer_.record_poll(request_count - std::exchange(polled_request_count_, request_count),
+                            now);
+    poll_pacer_.update_interval(get_cpu_delay(), monitor_.get_run_time(), now);
+    poll_schedule_.interval = poll_pacer_.get_interval();
+  }
+
+  void wait_for_events(TimePoint last_poll_time, TimePoint now) {
+    const TimePoint deadline = get_next_deadline();
+    if (deadline <= now) return poller_.poll_events(0s);
+    // With shared requests, the schedule only aligns the other requests and the commits.
+    if (poll_schedule_.is_periodic() &&
+        get_scheduler().get_last_shared_request_time() < now - kSharedRequestTimeout) {
+      const TimePoint next_poll_time = poll_schedule_.get_next_poll_time(last_poll_time);
+      const bool is_timer_first = deadline < next_poll_time - kMaxTimerDelay;
+      poller_.wait_for_urgent_input((is_timer_first ? deadline + kTimerSlack : next_poll_time) -
+                                    now);
+      return poller_.poll_events(0s);
+    }
+    if (now < poll_delay_end_time_ && now < last_poll_time + kDelayedPollInterval) {
+      std::this_thread::sleep_for(last_poll_time + kDelayedPollInterval - now);
+      now = get_time();
+    }
+    poller_.poll_events(std::max(deadline, now) - now);
   }
 
   const bool coalesces_polls_;
   LoopMonitor monitor_;
   PollPacer poll_pacer_;
+  PollSchedule poll_schedule_;
+  TimePoint poll_delay_end_time_;
   std::uint64_t polled_request_count_ = 0;
   Poller poller_;
   LinuxNetwork network_;

@@ -1,5 +1,6 @@
 #include "runtime/linux/poller.h"
 
+#include <poll.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
@@ -33,8 +34,13 @@ void Poller::add_urgent_input(int descriptor) {
 }
 
 void Poller::wait_for_urgent_input(Duration timeout) {
+  if (timeout <= 0ns) return;
+  // The timeout of epoll_wait is in milliseconds, and epoll_pwait2 needs Linux 5.11.
+  const timespec time{timeout / 1s, (timeout % 1s) / 1ns};
+  pollfd descriptor{urgent_epoll_.get(), POLLIN};
+  if (ppoll(&descriptor, 1, &time, nullptr) <= 0) return;
   std::array<epoll_event, 16> events;
-  epoll_wait(urgent_epoll_.get(), events.data(), events.size(), convert_timeout(timeout));
+  epoll_wait(urgent_epoll_.get(), events.data(), events.size(), 0);
 }
 
 void Poller::poll_events(Duration timeout) {

@@ -14,7 +14,7 @@ class Poller {
   // Blocks for at most `timeout`, rounded up to 1 ms, and updates the descriptors that have events.
   // Their waiters become ready but do not run.
   void poll_events(Duration timeout);
-  // Blocks like poll_events, but only an event of a descriptor of add_urgent_input ends the wait.
+  // Blocks for `timeout`, or until a descriptor of add_urgent_input has an event.
   // The next poll_events reports that event.
   void wait_for_urgent_input(Duration timeout);
   // The registration ends when the descriptor is closed.

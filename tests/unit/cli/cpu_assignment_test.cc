@@ -45,6 +45,22 @@ TEST(CpuAssignmentTest, SeparatesTheGatewayFromEvenlySpreadNodes) {
   EXPECT_THAT(node_counts, Each(Pair(AllOf(Ge(109), Le(130)), AllOf(Ge(11), Le(12)))));
 }
 
+TEST(CpuAssignmentTest, GivesEachGatewayItsOwnCpus) {
+  const auto assign_gateway_cpus = [](std::size_t gateway_count, std::size_t gateway_index) {
+    std::vector<LocalProcess> processes = make_processes(260);
+    processes.insert(processes.begin() + 1, gateway_count - 1, LocalProcess(processes[1]));
+    EXPECT_THAT(assign_cpus(processes, processes.size() - 1, make_cpus(0, 32)),
+                ElementsAre(Ge(12)));
+    return assign_cpus(processes, 1 + gateway_index, make_cpus(0, 32));
+  };
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_EQ(assign_gateway_cpus(4, index), make_cpus(3 * index, 3));
+  }
+  EXPECT_EQ(assign_gateway_cpus(5, 4), make_cpus(9, 3));
+  EXPECT_EQ(assign_gateway_cpus(24, 22), make_cpus(11, 1));
+  EXPECT_EQ(assign_gateway_cpus(24, 23), make_cpus(11, 1));
+}
+
 TEST(CpuAssignmentTest, LeavesFewNodesAndSmallMachinesToTheScheduler) {
   EXPECT_THAT(assign_cpus(make_processes(36), 2, make_cpus(0, 32)), IsEmpty());
   EXPECT_THAT(assign_cpus(make_processes(240), 2, make_cpus(0, 2)), IsEmpty());

@@ -44,6 +44,43 @@ TEST_F(RpcCallTest, ReportsErrorsWithoutClosingTheConnection) {
   EXPECT_EQ(get_connection_count(), 1);
 }
 
+TEST_F(RpcCallTest, InlineHandlerRepliesLaterAndInAnyOrder) {
+  constexpr Address kInlineAddress{kAddress.host, 7001};
+  const auto server = RpcServer::create(*server_process, kTestCredentials, kInlineAddress).value();
+  std::vector<std::pair<EchoRequest, Responder<EchoResponse>>> calls;
+  server->register_inline_handler<EchoRequest>(
+      [&](EchoRequest&& request, Responder<EchoResponse> responder) {
+        calls.emplace_back(std::move(request), std::move(responder));
+      });
+  // The sizes fill several allocations of the output, and the larger ones are not copied.
+  Random random(1);
+  std::vector<std::pair<Buffer, EchoFuture>> futures;
+  for (int index = 0; index < 100; ++index) {
+    const Buffer payload(random.draw_bytes(index * 61));
+    futures.emplace_back(payload, client->call(kInlineAddress, EchoRequest{payload}, 1s));
+  }
+  const EchoFuture failed = client->call(kInlineAddress, EchoRequest{}, 1s);
+  const EchoFuture dropped = client->call(kInlineAddress, EchoRequest{}, 1s);
+  simulator.run_for(100ms);
+  ASSERT_EQ(calls.size(), 102);
+  calls[100].second.send_error({ErrorCode::kNoSpace, "full"});
+  for (int index = 99; index >= 0; --index) {
+    calls[index].second.send_reply(EchoResponse{calls[index].first.payload});
+  }
+  calls.clear();
+  for (const auto& [payload, future] : futures) {
+    EXPECT_EQ(wait_for_reply(future).value().payload, payload);
+  }
+  EXPECT_THAT(wait_for_reply(failed), FailsWith(ErrorCode::kNoSpace, "full"));
+  EXPECT_THAT(wait_for_reply(dropped), FailsWith(ErrorCode::kTimeout, "no reply"));
+
+  std::ignore = client->call(kInlineAddress, EchoRequest{}, 1s);
+  simulator.run_for(100ms);
+  client.reset();
+  simulator.run_for(100ms);
+  calls.at(0).second.send_reply(EchoResponse{});  // The connection is gone.
+}
+
 TEST_F(RpcCallTest, IdleConnectionCausesNoEvents) {
   ASSERT_TRUE(run_call());
   simulator.run_for(100ms);

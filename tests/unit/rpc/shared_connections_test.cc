@@ -116,6 +116,38 @@ TEST_F(LinuxSharedConnectionsTest, MethodWithLargeResponsesIsDirectUntilTheyShri
   EXPECT_GT(count_relayed_calls(100), 100);
 }
 
+// Reports a periodic schedule to an RpcServer, but reads at once. Its timers never run.
+class PeriodicRuntime final : public Runtime {
+ public:
+  explicit PeriodicRuntime(Runtime& runtime) : runtime_(runtime) {}
+
+  TimePoint get_time() const override { return runtime_.get_time(); }
+  WallTime get_wall_time() const override { return runtime_.get_wall_time(); }
+  std::uint64_t generate_random() override { return runtime_.generate_random(); }
+  void fill_secure_random(std::span<char> output) override { runtime_.fill_secure_random(output); }
+  Network& get_network() override { return runtime_.get_network(); }
+  Duration get_cpu_delay() const override { return {}; }
+  PollSchedule get_poll_schedule() const override { return {TimePoint(5ms), 12ms}; }
+
+ private:
+  Runtime& runtime_;
+};
+
+// A busy machine can make a call later, or let the schedule expire, so only a majority is checked.
+TEST_F(LinuxSharedConnectionsTest, HoldsCallsUntilShortlyBeforeThePollOfThePeer) {
+  PeriodicRuntime periodic_runtime(runtime_);
+  const EchoService service(periodic_runtime, {kLoopbackHost, 0});
+  int held_count = 0;
+  for (int index = 0; index < 20; ++index) {
+    const TimePoint poll_time =
+        periodic_runtime.get_poll_schedule().get_next_poll_time(runtime_.get_time());
+    std::this_thread::sleep_until(poll_time + 2ms);
+    ASSERT_TRUE(caller_.run_call(service.get_address(), {}));
+    held_count += runtime_.get_time() >= poll_time + 9ms;
+  }
+  EXPECT_GT(held_count, 10);
+}
+
 TEST_F(LinuxSharedConnectionsTest, ReturnsTimeout) {
   EXPECT_THAT(caller_.run_call(address_, {.delay = 1h}, 10ms),
               FailsWith(ErrorCode::kTimeout, "no reply"));

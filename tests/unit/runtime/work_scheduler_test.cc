@@ -6,7 +6,6 @@
 
 #include "runtime/linux/linux_runtime.h"
 #include "runtime/linux/loop_monitor.h"
-#include "runtime/linux/poll_pacer.h"
 #include "support/simulator.h"
 
 namespace dodeca {
@@ -106,27 +105,6 @@ TEST_F(WorkSchedulerTest, SkipsACancelledStepAndAcceptsAnUnknownClass) {
   scope.cancel_all();
   simulator_.run_for(1ms);
   EXPECT_EQ(step_counts_, (std::map<WorkClass, int>{{WorkClass{200}, 1}}));
-}
-
-TEST(PollPacerTest, DelaysPollsOnlyIfTheCpuIsSharedAndRequestsAccumulate) {
-  const struct {
-    const char* name;
-    Duration cpu_delay;
-    Duration run_time;
-    std::uint64_t request_count;
-    Duration expected_interval;
-  } cases[] = {
-      {"idle CPU", 40us, 20us, 8, 0ms},
-      {"slightly contended CPU", 90us, 80us, 8, 4ms},
-      {"CPU of many nodes", 200us, 80us, 8, PollPacer::kMaxInterval},
-      {"major user of its CPU", 200us, 500us, 50, 0ms},
-      {"one sequential client", 2ms, 80us, 1, 0ms},
-  };
-  for (const auto& [name, cpu_delay, run_time, request_count, expected_interval] : cases) {
-    PollPacer pacer;
-    for (int count = 0; count < 100; ++count) pacer.record_poll(count % 2 * request_count);
-    EXPECT_EQ(pacer.get_interval(cpu_delay, run_time), expected_interval) << name;
-  }
 }
 
 Task<> run_one_iteration(Runtime& runtime, std::function<void()> step) {

@@ -1,0 +1,50 @@
+# One message per node and poll
+
+## Problem
+
+With four gateways on 240 nodes, 17,500 requests/s of `documents` cost 464 us per request in the gateways, and their CPUs were saturated.
+All four ran 10 threads on the same 9 CPUs. Each sent to a node up to six times per poll of that node, and woke for every packet.
+
+## Design
+
+- A contended node polls on a fixed grid, and stamps its position in that grid into a header field that replies did not use.
+  The intervals are 3, 6 and 12 ms on one phase, so a client with an outdated interval still meets a poll.
+- The client takes the earliest origin that the stamps imply, because a reply is only ever read late, and lets it drift later in small steps.
+  It subtracts TCP's minimum round trip. No clock is shared.
+- A relay thread sends once, 1 to 2 ms before the poll. While most of its peers poll periodically, the gateway's threads poll every millisecond.
+  An idle cluster has no grid, so nothing waits there.
+- The earlier controller had no hysteresis: it shortened the interval until the nodes' CPUs were contended again, whatever the rate.
+  The interval now stays until the CPU delay is a quarter of the run time.
+- Several gateways of `dodeca local` divide 12 of 32 CPUs. Four have two event loops and one relay thread each.
+
+## Measurements
+
+A temporary build read its parameters from shared memory, and the variants took turns of 4 s in one cluster of 240 nodes on an idle
+32-core virtual machine. **Each row is one window of 3 s**, so only large differences count. The disk was in a slow episode for the first 15 s after
+each preload, which lowers the nodes' CPU time and raises the latencies of those rows (marked with a star). Percentiles are of reads and writes together.
+
+| Four gateways, 17,500/s | Gateway us | Node us | Packets | Gateway switches | p50, p99 in ms |
+|---|--:|--:|--:|--:|---|
+| Before* | 461, 464 | 625, 638 | 19.2, 19.4 | 2.9, 3.0 | 16, 83 |
+| All changes* | 313, 302 | 643, 603 | 16.4, 16.2 | 0.6 | 15, 73 |
+| All changes | 293 | 685 | 17.1 | 0.6 | 10, 38 |
+| Sends every 1 ms instead of aligned ones | 363 | 711 | 21.1 | 1.2 | 11, 40 |
+| Event loops that poll at once | 351 | 681 | 16.7 | 1.1 | 14, 44 |
+| Event loops that poll every 2 ms | 319 | 691 | 16.2 | 0.4 | 16, 46 |
+| A grid of 6 ms | 311 | 742 | 18.0 | 0.6 | 10, 41 |
+
+| One gateway, 35,000/s | Gateway us | Node us | Packets | Late sends | p50, p99 in ms |
+|---|--:|--:|--:|--:|---|
+| Before* | 196 to 205 | 289 to 323 | 7.3 | | 11, 112 |
+| All changes* | 156 | 271 | 5.4 | 0.2% | 10, 137 |
+| Sends every 1 ms* | 173 | 268 | 7.3 | | 10, 147 |
+| Event loops that poll at once* | 173 | 279 | 5.6 | 0.2% | 6, 141 |
+| All changes, 1.1 cores stolen | 162, 163 | 331, 345 | 5.6 | 0.7% | 7, 53 |
+| A lead of 0.5 ms; of 2 ms | 167; 162 | 337; 334 | 5.6 | 0.9%; 0.0% | 7, 60; 7, 51 |
+| Ticks of 0.5 ms | 168 | 333 | 5.7 | 0.5% | 6, 46 |
+
+So aligned sends and the event loops' ticks each save about 50 us per request in four gateways, and 12 to 17 us in one. The remaining 50 us
+come from the CPU assignment and the RPC code, which were not measured apart.
+
+**We expected the nodes to gain as much, and they gained almost nothing.** A node still had about 8 context switches and 550 us per poll, most of them for its commit.
+At 35,000/s, four gateways used 265 us per request and the nodes 430, which saturated their 19 CPUs.

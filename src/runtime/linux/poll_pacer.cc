@@ -1,0 +1,51 @@
+#include "runtime/linux/poll_pacer.h"
+
+#include <algorithm>
+
+namespace dodeca {
+namespace {
+
+constexpr int kAveragedPollCount = 16;
+// The interval per unit of CPU delay in excess of the run time.
+constexpr int kGain = 400;
+// A longer interval relieves the CPU, so it stays until the delay is this many times lower.
+constexpr int kHysteresisFactor = 4;
+// The CPU delay needs about this long to reflect a change.
+constexpr Duration kIncreaseDelay = 50ms;
+constexpr Duration kDecreaseDelay = 500ms;
+constexpr Duration kIdleTimeout = 100ms;
+
+}  // namespace
+
+void PollPacer::record_poll(std::uint64_t request_count, TimePoint now) {
+  if (request_count == 0) return;
+  request_time_ = now;
+  mean_request_count_ +=
+      (static_cast<double>(request_count) - mean_request_count_) / kAveragedPollCount;
+}
+
+void PollPacer::update_interval(Duration cpu_delay, Duration run_time, TimePoint now) {
+  if (now - request_time_ > kIdleTimeout) {
+    interval_ = {};
+    return;
+  }
+  // Waiting saves nothing if no further request arrives meanwhile, as with one sequential client.
+  const auto max_interval = kMaxInterval * (mean_request_count_ - 1) / 2;
+  // A thread that runs for longer than it waits is a major user of its CPU, and batches by itself.
+  const Duration excess = cpu_delay - std::max(run_time, kIdleCpuDelay);
+  const Duration next_interval = std::max(2 * interval_, kMinInterval);
+  if (cpu_delay > std::max(run_time / kHysteresisFactor, kIdleCpuDelay) &&
+      2 * max_interval >= interval_) {
+    contention_time_ = now;
+  }
+  if (next_interval <= std::min(kGain * excess, kMaxInterval) && next_interval <= max_interval &&
+      now - change_time_ >= kIncreaseDelay) {
+    interval_ = next_interval;
+    change_time_ = now;
+  } else if (interval_ > 0ns && now - std::max(contention_time_, change_time_) >= kDecreaseDelay) {
+    interval_ = interval_ > kMinInterval ? interval_ / 2 : 0ns;
+    change_time_ = now;
+  }
+}
+
+}  // namespace dodeca
