@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import os
 import time
 
 from harness.benchmark import (
@@ -12,7 +11,8 @@ from harness.benchmark import (
     run_and_exit,
     start_benchmark_cluster,
 )
-from harness.cluster import BUILD_DIRECTORY, JsonObject, LocalCluster
+from harness.cluster import JsonObject, LocalCluster
+from harness.disk_model import use_disk_model
 from harness.load import (
     LoadOptions,
     count_failed_requests,
@@ -76,9 +76,7 @@ def run_benchmark() -> int:
     piece_bytes = pieces_per_node * get_mean_object_size(workload) / 8
     fast_bytes = piece_bytes * (1 - arguments.cold_percent / 100) + pieces_per_node * OVERHEAD_BYTES
     fast_flags = [f"--fast-capacity={int(fast_bytes / FAST_LIVE_FRACTION)}B"]
-    os.environ["LD_PRELOAD"] = str(BUILD_DIRECTORY / "libdisk_model.so")
-    os.environ["DISK_MODEL_CACHE_BYTES"] = str(int(piece_bytes / 10))
-    with start_benchmark_cluster(
+    with use_disk_model(int(piece_bytes / 10)), start_benchmark_cluster(
         arguments, *(fast_flags if arguments.cold_percent < 100 else [])
     ) as cluster:
         workload_path = cluster.directory / "workload.json"

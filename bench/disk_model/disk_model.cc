@@ -1,9 +1,11 @@
 // An LD_PRELOAD library that delays the file I/O of a local cluster's node like a hard disk in its
 // data directory, and like flash in its fast directory. Both share a modelled page cache of
 // DISK_MODEL_CACHE_BYTES. The hard disk serves one request at a time, in the order of arrival.
+// If DISK_MODEL_COUNTER_DIRECTORY is set, a file in it, named by the process id, has DiskCounters.
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -51,6 +53,26 @@ std::optional<ModelledFile> find_file(int descriptor) {
     }
   }
   return std::nullopt;
+}
+
+// Of the hard disk.
+struct DiskCounters {
+  std::uint64_t busy_nanoseconds = 0;
+  std::uint64_t seek_count = 0;
+  std::uint64_t byte_count = 0;
+};
+
+DiskCounters* map_counters() {
+  const char* directory = std::getenv("DISK_MODEL_COUNTER_DIRECTORY");
+  if (directory == nullptr) return new DiskCounters;
+  const std::string path = std::string(directory) + '/' + std::to_string(getpid());
+  const int descriptor = open(path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+  if (descriptor < 0 || ftruncate(descriptor, sizeof(DiskCounters)) != 0) std::abort();
+  void* address =
+      mmap(nullptr, sizeof(DiskCounters), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  if (address == MAP_FAILED) std::abort();
+  close(descriptor);
+  return static_cast<DiskCounters*>(address);
 }
 
 class DiskModel {
@@ -109,8 +131,13 @@ class DiskModel {
     const bool is_sequential = inode != 0 && inode == head_.first && offset >= head_.second &&
                                offset <= head_.second + kPageSize;
     head_ = {inode, end_offset};
-    idle_time_ = std::max(idle_time_, Clock::now()) + (is_sequential ? 0s : kSeekDuration) +
-                 kDurationPerByte * static_cast<Clock::rep>(end_offset - offset);
+    const std::chrono::nanoseconds duration =
+        (is_sequential ? 0s : kSeekDuration) +
+        kDurationPerByte * static_cast<Clock::rep>(end_offset - offset);
+    counters_->busy_nanoseconds += duration.count();
+    counters_->seek_count += is_sequential ? 0 : 1;
+    counters_->byte_count += end_offset - offset;
+    idle_time_ = std::max(idle_time_, Clock::now()) + duration;
     return idle_time_;
   }
   void insert_pages(const ModelledFile& file, std::size_t offset, std::size_t size,
@@ -127,6 +154,7 @@ class DiskModel {
   const char* const cache_size_ = std::getenv("DISK_MODEL_CACHE_BYTES");
   const std::size_t max_page_count_ =
       cache_size_ != nullptr ? std::stoull(cache_size_) / kPageSize : 0;
+  DiskCounters* const counters_ = map_counters();
   std::mutex mutex_;
   std::map<PageId, Page> pages_;
   std::list<PageId> eviction_order_;

@@ -1,0 +1,139 @@
+"""Refills a swapped disk with video on modelled hard disks, alone and beside ranges of 8 MiB."""
+
+import argparse
+import json
+import re
+import subprocess
+import time
+
+from harness.benchmark import (
+    create_argument_parser,
+    make_integer_parser,
+    run_and_exit,
+    start_benchmark_cluster,
+)
+from harness.cluster import JsonObject, LocalCluster
+from harness.disk_model import read_disk_counters, use_disk_model
+from harness.load import (
+    WORKLOAD_DIRECTORY,
+    LoadOptions,
+    count_failed_requests,
+    get_mean_object_size,
+    preload_objects,
+    start_load,
+)
+
+MIB = 1 << 20
+SWAPPED_NODE = "r07n01"
+POLL_INTERVAL_SECONDS = 0.05
+# The demotion of the last blocks is over once the disks have been idle this long.
+IDLE_SECONDS = 1.5
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = create_argument_parser("refill", __doc__, "--objects 20")
+    parser.set_defaults(node_capacity="16GiB", no_gateway_cache=True)
+    add = parser.add_argument
+    add("--objects", type=make_integer_parser(1), default=40, help="videos of 8 to 256 MiB")
+    add("--fast-capacity", default="1GiB", help="quota of each node's fast directory")
+    add("--rate", type=make_integer_parser(0), default=8, help="ranges/s; 0 skips the load")
+    add("--duration", type=make_integer_parser(1), default=20, help="seconds of each load")
+    add("--seed", type=make_integer_parser(0), default=1, help="seed of the load")
+    return parser.parse_args()
+
+
+def list_nodes(cluster: LocalCluster, is_swapped: bool) -> list[JsonObject]:
+    nodes = cluster.list_processes("node")
+    return [node for node in nodes if (node["name"] == SWAPPED_NODE) == is_swapped]
+
+
+def wait_for_idle_disks(cluster: LocalCluster) -> None:
+    previous = None
+    while previous != (current := read_disk_counters(cluster.list_processes("node"))):
+        previous = current
+        time.sleep(IDLE_SECONDS)
+
+
+def count_received_bytes(node: JsonObject) -> int:
+    """Counts the open TCP connections of `node`."""
+    output = subprocess.run(["ss", "-tipnOH"], check=True, capture_output=True, text=True).stdout
+    return sum(map(int, re.findall(rf"pid={node['pid']},.*bytes_received:(\d+)", output)))
+
+
+def swap_disk(cluster: LocalCluster) -> None:
+    for command in ("stop", "replace-disk", "start"):
+        cluster.run_local(command, f"--node={SWAPPED_NODE}")
+
+
+def count_rebuilt_bytes(cluster: LocalCluster) -> int:
+    return int(cluster.get_status()["traffic"]["rebuilt_bytes"])
+
+
+def measure_refill(cluster: LocalCluster) -> None:
+    """The rate is that at which the bytes reach the hard disk, so the flash does not raise it."""
+    sources = list_nodes(cluster, is_swapped=False)
+    initial_counters, initial_bytes = read_disk_counters(sources), count_rebuilt_bytes(cluster)
+    swap_disk(cluster)
+    destinations = list_nodes(cluster, is_swapped=True)
+    samples = [(time.monotonic(), read_disk_counters(destinations).byte_count)]
+    while samples[-1][1] < MIB or time.monotonic() < samples[-1][0] + IDLE_SECONDS:
+        time.sleep(POLL_INTERVAL_SECONDS)
+        if (byte_count := read_disk_counters(destinations).byte_count) != samples[-1][1]:
+            samples.append((time.monotonic(), byte_count))
+    while not cluster.has_all_pieces():
+        time.sleep(POLL_INTERVAL_SECONDS)
+    wait_for_idle_disks(cluster)
+    samples = [sample for sample in samples if sample[1] >= MIB]
+    rate = (samples[-1][1] - samples[0][1]) / (samples[-1][0] - samples[0][0])
+    counters = read_disk_counters(sources) - initial_counters
+    rebuilt_mib = (count_rebuilt_bytes(cluster) - initial_bytes) / MIB
+    print(f"Modelled: {rebuilt_mib:.0f} MiB were refilled at {rate / 1e6:.0f} MB/s. Per MiB, the"
+          f" sources used {counters.busy_seconds * 1e3 / rebuilt_mib:.0f} ms of disk time for"
+          f" {counters.seek_count / rebuilt_mib:.1f} seeks and"
+          f" {counters.byte_count / MIB / rebuilt_mib:.1f} MiB, and the node received"
+          f" {count_received_bytes(destinations[0]) / MIB / rebuilt_mib:.2f} MiB.", flush=True)
+
+
+def measure_ranges(
+    cluster: LocalCluster, options: LoadOptions, arguments: argparse.Namespace, refills: bool
+) -> int:
+    """Returns the number of failed requests. With `refills`, a refill runs for the whole load."""
+    initial_bytes = count_rebuilt_bytes(cluster)
+    load_arguments = (f"--rate={arguments.rate}", f"--duration={arguments.duration}")
+    with start_load(cluster, options, "--skip-preload", *load_arguments) as load:
+        load.wait_for_timed_phase()
+        end_time = time.monotonic() + arguments.duration
+        while refills and time.monotonic() < end_time:
+            if cluster.has_all_pieces():
+                swap_disk(cluster)
+            time.sleep(0.2)
+        report = load.wait_for_report()
+    rate = (count_rebuilt_bytes(cluster) - initial_bytes) / arguments.duration
+    reads = report["total"]
+    print(f"Modelled: beside a refill of {rate / 1e6:.0f} MB/s, ranges had a median of"
+          f" {reads['p50_ms']:.0f} ms and a p99 of {reads['p99_ms']:.0f} ms.", flush=True)
+    return count_failed_requests(report)
+
+
+def run_benchmark() -> int:
+    arguments = parse_arguments()
+    workload = json.loads((WORKLOAD_DIRECTORY / "video.json").read_text()) | {
+        "object_count": arguments.objects, "mix": {"range_get": 1}, "range_bytes": 8 * MIB}
+    node_count = arguments.racks * arguments.nodes_per_rack
+    piece_bytes = arguments.objects * get_mean_object_size(workload) * 1.5 / node_count
+    with use_disk_model(int(piece_bytes / 10)), start_benchmark_cluster(
+        arguments, f"--fast-capacity={arguments.fast_capacity}"
+    ) as cluster:
+        workload_path = cluster.directory / "workload.json"
+        workload_path.write_text(json.dumps(workload))
+        options = LoadOptions(workload_path, seed=arguments.seed, setup_connection_count=2)
+        failure_count = count_failed_requests(preload_objects(cluster, options))
+        wait_for_idle_disks(cluster)
+        measure_refill(cluster)
+        for refills in (False, True) if arguments.rate else ():
+            failure_count += measure_ranges(cluster, options, arguments, refills)
+    return 1 if failure_count else 0
+
+
+if __name__ == "__main__":
+    run_and_exit(run_benchmark)
