@@ -3,6 +3,7 @@
 // The blocks of a store. store/store.h has the rules that all operations share.
 
 #include "codec/stored_block.h"
+#include "common/work_class.h"
 #include "record/unlinked_blob.h"
 #include "record/write_record.h"
 #include "runtime/runtime.h"
@@ -50,9 +51,10 @@ class BlockStore {
   virtual std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,
                                                    RowIndex row_count) = 0;
   // Like read_blocks for each of `ranges`, but in the order of the disk. If the disk seeks, one
-  // read covers nearby ranges. Requires: the ranges have few rows in total.
+  // read covers nearby ranges. It waits for the disk time of `work_class`, and returns kOverloaded
+  // if it could then not finish by `deadline`. Requires: the ranges have few rows in total.
   virtual Task<Result<std::vector<std::vector<Block>>>> read_block_ranges(
-      ShardId shard, std::vector<BlobRows> ranges) = 0;
+      ShardId shard, std::vector<BlobRows> ranges, WorkClass work_class, TimePoint deadline) = 0;
 
   // Returns for each row of `blobs` whether its block was present, intact and in a linked file. It
   // reads the disk in its own order, not the page cache, and quarantines damaged blocks. It also

@@ -69,8 +69,10 @@ class SegmentStore final : public Store, private LogListener {
   Task<> prefetch_blocks(ShardId shard, BlobRows rows, TimePoint deadline) override;
   std::vector<StoredRun> map_cached_blocks(ShardId shard, BlobId blob, RowIndex first_row,
                                            RowIndex row_count) override;
-  Task<Result<std::vector<std::vector<Block>>>> read_block_ranges(
-      ShardId shard, std::vector<BlobRows> ranges) override;
+  Task<Result<std::vector<std::vector<Block>>>> read_block_ranges(ShardId shard,
+                                                                  std::vector<BlobRows> ranges,
+                                                                  WorkClass work_class,
+                                                                  TimePoint deadline) override;
   Task<Result<std::vector<RowFlags>>> verify_blobs(ShardId shard,
                                                    std::vector<BlobReference> blobs) override;
   Task<Result<std::uint64_t>> scrub_next_range(ScrubCursor& cursor, std::uint64_t size) override;
@@ -165,7 +167,9 @@ class SegmentStore final : public Store, private LogListener {
   Notifier space_check_due_;
   Notifier removal_started_;
   Notifier removal_finished_;
-  bool does_disk_seek_ = false;  // As the last read_block_ranges has measured it.
+  // As the last read_block_ranges has measured it.
+  bool does_log_directory_seek_ = false;
+  bool does_slow_tier_seek_ = false;
   TaskScope tasks_;
 };
 

@@ -41,7 +41,6 @@ Task<Result<std::vector<Block>>> SegmentStore::read_and_promote(ShardId shard, B
   const bool is_slow = std::ranges::any_of(extents, is_on_slow_tier);
   const bool is_repeated = tier.recent_reads.contains_blob(blob);
   tier.recent_reads.insert_blob(blob);
-  tier.read_count += is_slow;
   Result<std::vector<Block>> blocks =
       co_await context_.read_extents(shard, blob, std::move(extents), ReadMode::kCached, deadline);
   if (!is_slow || !is_repeated || !blocks || blocks->empty() || is_closed_ ||

@@ -10,7 +10,6 @@
 namespace dodeca::store {
 namespace {
 
-constexpr RowIndex kMaxRowsPerRead = kMaxRunSize / kMaxBlockSize;
 // One read covers two extents with less than this between them.
 constexpr std::uint64_t kMaxGapSize = 128 << 10;
 constexpr std::size_t kRowsPerStep = 128;  // Of the index, or records of the log.
@@ -33,6 +32,8 @@ Task<Result<std::vector<BlobExtent>>> find_suspect_extents(StoreContext& context
     const std::span<const BlobExtent> run = take_extent_run(extents, kMaxGapSize);
     extents = extents.subspan(run.size());
     const Extent& first = run.front().extent;
+    const auto turn =
+        co_await context.get_time_budget(first.segment).acquire_turn(WorkClass::kMaintenance);
     const Result<Buffer> result = co_await context.read_range(
         first.segment, first.offset, run.back().get_end_offset() - first.offset,
         ReadMode::kUncached);
@@ -47,14 +48,6 @@ Task<Result<std::vector<BlobExtent>>> find_suspect_extents(StoreContext& context
     }
   }
   co_return suspects;
-}
-
-void append_slices(std::vector<BlobExtent>& extents, const BlobExtent& item) {
-  const std::uint64_t end_row = item.extent.rows.get_end_row();
-  for (std::uint64_t row = item.extent.rows.first_row; row < end_row; row += kMaxRowsPerRead) {
-    extents.emplace_back(item).extent =
-        item.extent.get_slice(row, std::min(end_row, row + kMaxRowsPerRead));
-  }
 }
 
 // Reads again those rows of `damaged_extent` that are live, which quarantines them.
@@ -78,6 +71,7 @@ Task<Status> confirm_damage(StoreContext& context, ShardId shard, BlobId blob,
 // have hidden one.
 Task<Result<bool>> verify_log_records(StoreContext& context, SegmentId segment,
                                       std::uint64_t& offset, std::uint64_t end_offset) {
+  const auto turn = co_await context.get_time_budget(segment).acquire_turn(WorkClass::kMaintenance);
   // Beyond the size in the index, a batch may be incomplete.
   const std::uint64_t size = context.tables.segments.get_value(segment).size;
   auto scanner = co_await SegmentScanner::open(

@@ -10,8 +10,11 @@ namespace {
 Task<Status> read_extent(StoreContext& context, ShardId shard, BlobId blob, Extent extent,
                          ReadMode mode, TimePoint deadline, std::vector<Block>& blocks) {
   const TimePoint start_time = context.runtime.get_time();
+  std::optional<DiskTimeBudget::ClientRead> client_read;
+  if (deadline != kNoDeadline) client_read.emplace(context.get_time_budget(extent.segment));
   const Result<Buffer> bytes = co_await context.files.read_range(
       extent.segment, extent.offset, extent.rows.get_stored_size(), mode, deadline);
+  client_read.reset();
   if (has_error_code(bytes, ErrorCode::kOverloaded)) co_return Failure(bytes.error());
   context.reads.record_completion(start_time, context.runtime.get_time());
   if (has_error_code(bytes, ErrorCode::kUnavailable)) co_return Failure(bytes.error());

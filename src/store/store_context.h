@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/index/log_applier.h"
+#include "store/log/disk_time_budget.h"
 #include "store/log/read_tracker.h"
 #include "store/space/reserve_file.h"
 #include "store/space/slow_tier.h"
@@ -59,6 +60,9 @@ struct StoreContext {
   bool is_sealed(SegmentId segment) const {
     return is_cold_segment(segment) || segment < tables.index_header.position.segment;
   }
+  DiskTimeBudget& get_time_budget(SegmentId segment) {
+    return files.get_layout().is_on_slow_tier(segment) ? slow_tier_time : log_directory_time;
+  }
   Task<Status> measure_space();
   void notify_observer();
   void request_reclamation();
@@ -75,6 +79,8 @@ struct StoreContext {
   std::optional<SlowTier> slow_tier;  // Empty without a fast directory.
   ReserveFile reserve_file;
   ReadTracker reads;
+  DiskTimeBudget log_directory_time{runtime};
+  DiskTimeBudget slow_tier_time{runtime};
   std::uint64_t reclaimable_bytes = 0;        // At the last measure_space.
   std::uint64_t file_system_free_bytes = 0;   // Likewise.
   std::uint64_t measured_metadata_bytes = 0;  // Likewise, IndexTables::get_flushed_metadata_bytes.

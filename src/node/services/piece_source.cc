@@ -61,15 +61,8 @@ Task<Result<GetPiecesResponse>> PieceSource::handle_request(GetPiecesRequest req
   }
   co_await runtime_.get_scheduler().wait_for_turn(request.work_class, estimate_cost(request));
   DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
-  ReadQueue& queue = request.work_class == WorkClass::kMove ? move_queue_ : repair_queue_;
-  Result<ReadQueue::Admission> admission = ReadQueue::Admission{};
-  if (request.work_class != WorkClass::kUrgent) {
-    admission = co_await queue.admit_read(count_rows(request), deadline);
-    DODECA_CO_RETURN_IF_ERROR(admission);
-    DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
-  }
-  auto blocks = co_await store_.read_block_ranges(request.header.shard, std::move(request.ranges));
-  queue.finish_read(std::move(*admission));
+  auto blocks = co_await store_.read_block_ranges(request.header.shard, std::move(request.ranges),
+                                                  request.work_class, deadline);
   DODECA_CO_RETURN_IF_ERROR(blocks);
   DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
   co_return GetPiecesResponse{std::move(*blocks)};

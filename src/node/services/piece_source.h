@@ -1,7 +1,6 @@
 #pragma once
 
 #include "node/background/rate_limiter.h"
-#include "node/services/read_queue.h"
 #include "node/shard_table.h"
 #include "protocol/reconciliation_protocol.h"
 
@@ -31,8 +30,6 @@ class PieceSource {
   Store& store_;
   ShardTable& table_;
   RateLimiter rebuild_limiter_{runtime_};
-  ReadQueue move_queue_{runtime_};
-  ReadQueue repair_queue_{runtime_};
   TaskScope tasks_;
 };
 

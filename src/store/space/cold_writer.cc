@@ -9,7 +9,9 @@ namespace {
 // Bounds the memory, and the time for which the manifest's encoding blocks the event loop.
 constexpr std::size_t kMaxEntryCount = 16384;
 // Each run is synced, so a client's read waits for at most one: 18 ms on a hard disk.
-constexpr std::uint64_t kRunSize = 2 << 20;
+constexpr std::uint64_t kContendedRunSize = 2 << 20;
+// A hard disk spends a tenth of such a run on its sync.
+constexpr std::uint64_t kUncontendedRunSize = 16 << 20;
 // A later compaction reads an entry at once.
 constexpr RowIndex kMaxRowsPerEntry = 64;
 constexpr std::size_t kEntriesPerStep = 64;
@@ -98,7 +100,9 @@ Task<Result<std::uint64_t>> ColdWriter::write_file(File& file, SegmentId segment
           {reinterpret_cast<const char*>(make_block_prefix(block).data()), kBlockPrefixSize}));
       run.push_back(block.data);
       end_offset += kBlockPrefixSize + block.data.size();
-      if (end_offset < run_offset + kRunSize) continue;
+      const std::uint64_t run_size =
+          context_.slow_tier_time.is_contended() ? kContendedRunSize : kUncontendedRunSize;
+      if (end_offset < run_offset + run_size) continue;
       DODECA_CO_RETURN_IF_ERROR(
           co_await write_run(file, std::exchange(run_offset, end_offset), std::exchange(run, {})));
     }
@@ -110,19 +114,14 @@ Task<Result<std::uint64_t>> ColdWriter::write_file(File& file, SegmentId segment
 }
 
 Task<Status> ColdWriter::write_run(File& file, std::uint64_t offset, BufferChain bytes) {
-  Runtime& runtime = context_.runtime;
-  const TimePoint start_time = runtime.get_time();
-  const std::uint64_t read_count = context_.slow_tier->read_count;
-  {
-    // A data directory that completes no write is reported as stalled.
-    const ReadTracker::PendingRead pending_write(context_.reads, start_time, 0);
-    DODECA_CO_RETURN_IF_ERROR(co_await file.write(offset, std::move(bytes), Durability::kSynced));
-    context_.reads.record_completion(start_time, runtime.get_time());
-  }
-  // Clients that read this disk get half of its time, unless their writes will soon wait for it.
-  if (context_.slow_tier->read_count != read_count && !context_.is_log_nearly_full()) {
-    co_await runtime.sleep_for(runtime.get_time() - start_time);
-  }
+  // In a nearly full fast directory, the writes of clients will soon wait for this one.
+  const auto turn = co_await context_.slow_tier_time.acquire_turn(
+      context_.is_log_nearly_full() ? WorkClass::kUrgent : WorkClass::kRepair);
+  const TimePoint start_time = context_.runtime.get_time();
+  // A data directory that completes no write is reported as stalled.
+  const ReadTracker::PendingRead pending_write(context_.reads, start_time, 0);
+  DODECA_CO_RETURN_IF_ERROR(co_await file.write(offset, std::move(bytes), Durability::kSynced));
+  context_.reads.record_completion(start_time, context_.runtime.get_time());
   co_return Status();
 }
 

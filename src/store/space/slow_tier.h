@@ -29,7 +29,6 @@ struct SlowTier {
   SpaceBudget budget;
   const std::uint64_t cold_segment_size;
   std::uint64_t segment_bytes = 0;
-  std::uint64_t read_count = 0;  // Of the requests for its blocks.
   RecentReads recent_reads;
   // The bytes of full blocks that this process has appended, by segment, until their demotion.
   std::map<SegmentId, std::uint64_t> full_block_bytes;
