@@ -56,7 +56,7 @@ class StorageNodeImplementation : public StorageNode {
         recovery_service_(*server_, runtime, connection_.get_map_history(), map_archive_, table_,
                           options.name, store_->get_identity().disk_id),
         puller_(connection_, *store_, table_),
-        repairer_(connection_, *store_, table_),
+        repairer_(*server_, connection_, *store_, table_),
         reconciler_(connection_, *store_, table_, puller_, repairer_),
         collector_(connection_, *store_, table_, puller_),
         stage_collector_(connection_, *store_, table_),

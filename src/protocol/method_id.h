@@ -70,7 +70,8 @@ enum class MethodId : std::uint16_t {
   kGetSuccessors = 106,
   kListUnlinkedBlobs = 107,
   kListSupersededBlobs = 108,
-  kCheckAnchor = 110,  // From kFeatureVersion4.
+  kDecodePieces = 109,  // From kFeatureVersion4.
+  kCheckAnchor = 110,   // From kFeatureVersion4.
   kSurveyNode = 115,
   kInstallMap = 116,
   kPing = 119,

@@ -10,7 +10,8 @@ namespace dodeca {
 
 inline constexpr std::size_t kWritePageSize = 1024;
 inline constexpr std::size_t kMaxRecordsPerResponse = 256;
-inline constexpr RowIndex kMaxRowsPerFetch = 64;
+inline constexpr RowIndex kMaxRowsPerFetch = 128;
+inline constexpr RowIndex kMaxRowsPerFetchBeforeVersion4 = 64;
 
 struct ShardSummary {
   bool is_synced = false;

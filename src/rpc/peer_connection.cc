@@ -26,7 +26,8 @@ constexpr Duration kExpiryDelayPerCall = 2us;
 
 bool has_large_reply(MethodId method) {
   return method == MethodId::kGetMap || method == MethodId::kRead ||
-         method == MethodId::kGetBlocks || method == MethodId::kGetPieces;
+         method == MethodId::kGetBlocks || method == MethodId::kGetPieces ||
+         method == MethodId::kDecodePieces;
 }
 
 Task<> store_status(Task<Status> task, std::optional<Status>& status, Notifier& finished) {

@@ -4,6 +4,7 @@
 #include "monitor/recovery/backup.h"
 #include "protocol/bucket_protocol.h"
 #include "protocol/copy_protocol.h"
+#include "protocol/decode_protocol.h"
 #include "protocol/list_protocol.h"
 #include "protocol/reconciliation_protocol.h"
 #include "protocol/recovery_protocol.h"
@@ -163,6 +164,7 @@ Inputs make_node_seeds() {
       GetSummaryRequest{header, SummaryOffer{1, 2}}, ListChildrenRequest{header},
       ListWritesRequest{header, kSampleWriteId, UINT64_MAX},
       GetPiecesRequest{header, {{kSampleWriteId, 0, 1}}, 1},
+      DecodePiecesRequest{header, {{header.shard.group, 1}, {{{kSampleWriteId, 8}, 0, 1}}}},
       GetWritesRequest{header, {kSampleWriteId}}, GetSuccessorsRequest{header, {0, 1}},
       ExchangeDigestsRequest{{}, NodeId{0}, {{header.shard, 1, 2}}}, GetMapRequest{},
       SurveyNodeRequest{},
@@ -181,7 +183,8 @@ class ScriptedPeers {
       if (node->address == address_) continue;
       cluster_->crash_machine(*node, CrashMode::kKill);
       add_peer<GetSummaryRequest, ListChildrenRequest, ListWritesRequest, GetWritesRequest,
-               GetSuccessorsRequest, GetPiecesRequest, ExchangeDigestsRequest>(node->address);
+               GetSuccessorsRequest, GetPiecesRequest, DecodePiecesRequest, ExchangeDigestsRequest>(
+          node->address);
     }
   }
 
@@ -252,6 +255,7 @@ Inputs make_reply_seeds() {
                   encode_reply<GetSuccessorsRequest>({{successor}, LogInterval{1, 2}}),
                   encode_reply<GetSuccessorsRequest>({}),
                   encode_reply<GetPiecesRequest>({{{make_sample_block()}}}),
+                  encode_reply<DecodePiecesRequest>({{{make_sample_block()}}}),
                   encode_reply<ExchangeDigestsRequest>({{{1, SlotSet::make_full()}}})};
   for (int level = 1; level <= kLeafLevel; ++level) {
     parts.push_back(

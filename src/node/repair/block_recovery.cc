@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "codec/layout.h"
+#include "common/rare_path.h"
 #include "node/reconciliation/reply_queue.h"
 #include "node/services/piece_source.h"
 #include "node/services/request_validation.h"
@@ -13,6 +14,9 @@ namespace {
 
 // Longer than a client's hedge delay: nobody waits for most repairs, and a hedge adds load.
 constexpr Duration kHedgeDelay = 200ms;
+// A long batch normally waits longer than that for each disk. So it hedges only if a source is
+// silent, or takes this long, as it does with a stalled disk.
+constexpr Duration kLongBatchHedgeDelay = 2s;
 
 using RangeIndexes = std::vector<std::size_t>;
 
@@ -49,6 +53,12 @@ Status validate_response(const BlockBatch& batch, const RangeIndexes& indexes, S
   return {};
 }
 
+RangeIndexes list_all_ranges(const BlockBatch& batch) {
+  RangeIndexes indexes(batch.ranges.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return indexes;
+}
+
 SlotSet get_present_slots(const RowBlocks& row) {
   SlotSet slots;
   for (int slot = 0; slot < kSlotCount; ++slot) {
@@ -60,18 +70,15 @@ SlotSet get_present_slots(const RowBlocks& row) {
 // Asks holders in order of preference, and no more of them than could be needed.
 class BlockRecovery {
  public:
-  BlockRecovery(ClusterConnection& connection, const BlockBatch& batch)
+  BlockRecovery(ClusterConnection& connection, const BlockBatch& batch, TimePoint deadline)
       : connection_(connection),
         batch_(batch),
+        deadline_(deadline),
         route_(make_route(*connection.get_map(), batch.shard.group)) {
     for (const BlockRange& range : batch.ranges) rows_.emplace_back(range.row_count);
-    // The rotation spreads the reads over all sources.
-    const std::uint64_t rotation = batch.ranges[0].blob.id.random + batch.ranges[0].first_row;
-    for (int offset = 0; offset < kSlotCount; ++offset) {
-      const SlotIndex slot = (rotation % kSlotCount + offset) % kSlotCount;
-      if (slot != batch.shard.slot) {
-        add_holder(slot, route_.holders[slot], route_.available_slots.contains(slot));
-      }
+    add_holder(batch.shard.slot, route_.holders[kSlotCount + batch.shard.slot], false);
+    for (const SlotIndex slot : list_source_slots(batch)) {
+      add_holder(slot, route_.holders[slot], route_.available_slots.contains(slot));
       add_holder(slot, route_.holders[kSlotCount + slot], false);
     }
     for (HolderIndex index = kHolderCount; index < std::ssize(route_.holders); ++index) {
@@ -89,6 +96,7 @@ class BlockRecovery {
     BatchBlocks blocks;
     for (std::size_t index = 0; index < rows_.size(); ++index) {
       if (count_needed_blocks(index) == 0) {
+        if (is_long_) co_await connection_.get_runtime().yield_to_event_loop();
         blocks.push_back(decode_range(index));
       } else if (needs_only_out_holders(index)) {
         blocks.emplace_back(make_error(ErrorCode::kNotFound, "a row needs a holder that is out"));
@@ -108,6 +116,7 @@ class BlockRecovery {
     bool is_counted_as_down = false;
     bool is_out = false;
     RangeIndexes requested_ranges;
+    std::optional<TimePoint> call_time;  // Empty unless a call is pending.
   };
 
   // Succeeds when every row is decided.
@@ -121,15 +130,19 @@ class BlockRecovery {
     while (replies_.get_pending_count() > 0 || !busy_indexes.empty()) {
       if (replies_.get_pending_count() == 0) co_await runtime.sleep_until(retry_time);
       const TimePoint hedge_time =
-          asked_count_ < holders_.size() ? runtime.get_time() + kHedgeDelay : kNoDeadline;
+          asked_count_ < holders_.size()
+              ? runtime.get_time() + (is_long_ ? kSilenceCheckInterval : kHedgeDelay)
+              : kNoDeadline;
       auto reply = co_await replies_.receive_reply(runtime, std::min(hedge_time, retry_time));
       if (!reply) {
-        ask_holders(holders_.size());
+        if (!is_long_ || has_stalled_call()) ask_holders(holders_.size());
+        if (runtime.get_time() >= deadline_) busy_indexes.clear();
         for (const std::size_t index : std::exchange(busy_indexes, {})) send_request(index);
         retry_time = kNoDeadline;
         continue;
       }
       auto& [holder_index, response] = *reply;
+      holders_[holder_index].call_time.reset();
       if (has_error_code(response, ErrorCode::kStaleEpoch)) co_return Failure(response.error());
       if (has_error_code(response, ErrorCode::kOverloaded) &&
           batch_.work_class != WorkClass::kUrgent) {
@@ -148,12 +161,23 @@ class BlockRecovery {
                          to_integer(route_.group));
   }
 
+  bool has_stalled_call() const {
+    const TimePoint now = connection_.get_runtime().get_time();
+    const bool is_stalled = std::ranges::any_of(holders_, [&](const Source& holder) {
+      return holder.call_time &&
+             (now - *holder.call_time >= kLongBatchHedgeDelay ||
+              connection_.get_rpc_client().get_unresponsive_duration(holder.address) > kMaxSilence);
+    });
+    if (is_stalled) count_rare_path("a long batch replaces a stalled source");
+    return is_stalled;
+  }
+
   void add_holder(SlotIndex slot, const Holder& peer, bool is_available) {
     if (peer.node == kNoNode || peer.is_declared_lost) return;
     Rank rank = is_available ? Rank::kAvailable : Rank::kResponsive;
     if (slot == batch_.shard.slot) rank = Rank::kSameSlot;
-    if (!peer.is_up ||
-        connection_.get_rpc_client().get_unresponsive_duration(peer.address) > kHedgeDelay) {
+    if (!peer.is_up || connection_.get_rpc_client().get_unresponsive_duration(peer.address) >
+                           (is_long_ ? kMaxSilence : kHedgeDelay)) {
       rank = Rank::kUnresponsive;
     }
     // The source of a move is deleted after a skip, so it is awaited until it is lost.
@@ -185,7 +209,8 @@ class BlockRecovery {
   }
 
   void send_request(std::size_t holder_index) {
-    const Source& holder = holders_[holder_index];
+    Source& holder = holders_[holder_index];
+    holder.call_time = connection_.get_runtime().get_time();
     replies_.add_call(holder_index,
                       request_ranges(connection_, holder.address, route_.make_header(holder.slot),
                                      batch_, holder.requested_ranges));
@@ -294,6 +319,8 @@ class BlockRecovery {
 
   ClusterConnection& connection_;
   const BlockBatch& batch_;
+  const TimePoint deadline_;
+  const bool is_long_ = is_long_batch(batch_);
   GroupRoute route_;
   std::vector<Source> holders_;
   std::size_t asked_count_ = 0;
@@ -307,22 +334,36 @@ class BlockRecovery {
 
 }  // namespace
 
+std::vector<SlotIndex> list_source_slots(const BlockBatch& batch) {
+  std::vector<SlotIndex> slots;
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    if (slot != batch.shard.slot) slots.push_back(slot);
+  }
+  // The rotation spreads the blobs over all sources.
+  std::ranges::rotate(slots, slots.begin() + batch.ranges[0].blob.id.random % slots.size());
+  return slots;
+}
+
+BatchBlocks take_verified_blocks(const BlockBatch& batch, Result<GetPiecesResponse> response) {
+  const Status status =
+      validate_response(batch, list_all_ranges(batch), batch.shard.slot, response);
+  if (!status) return BatchBlocks(batch.ranges.size(), Failure(status.error()));
+  return BatchBlocks(std::make_move_iterator(response->blocks.begin()),
+                     std::make_move_iterator(response->blocks.end()));
+}
+
 Task<BatchBlocks> copy_blocks_from_owner(ClusterConnection& connection, const BlockBatch& batch) {
   const SlotIndex slot = batch.shard.slot;
   const GroupRoute route = make_route(*connection.get_map(), batch.shard.group);
-  RangeIndexes indexes(batch.ranges.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  Result<GetPiecesResponse> response = co_await request_ranges(
-      connection, route.holders[slot].address, route.make_header(slot), batch, indexes);
-  if (const Status status = validate_response(batch, indexes, slot, response); !status) {
-    co_return BatchBlocks(indexes.size(), Failure(status.error()));
-  }
-  co_return BatchBlocks(std::make_move_iterator(response->blocks.begin()),
-                        std::make_move_iterator(response->blocks.end()));
+  Result<GetPiecesResponse> response =
+      co_await request_ranges(connection, route.holders[slot].address, route.make_header(slot),
+                              batch, list_all_ranges(batch));
+  co_return take_verified_blocks(batch, std::move(response));
 }
 
-Task<BatchBlocks> recover_blocks(ClusterConnection& connection, const BlockBatch& batch) {
-  BlockRecovery recovery(connection, batch);
+Task<BatchBlocks> recover_blocks(ClusterConnection& connection, const BlockBatch& batch,
+                                 TimePoint deadline) {
+  BlockRecovery recovery(connection, batch, deadline);
   co_return co_await recovery.recover_batch();
 }
 

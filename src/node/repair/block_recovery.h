@@ -2,39 +2,36 @@
 
 #include "cluster/cluster_connection.h"
 #include "cluster/group_route.h"
-#include "common/work_class.h"
+#include "protocol/decode_protocol.h"
 
 namespace dodeca {
 
 // After this delay, a source that has refused a read with kOverloaded is asked again.
 inline constexpr Duration kOverloadRetryDelay = 200ms;
 
-// Consecutive rows of a piece.
-struct BlockRange {
-  std::uint64_t get_byte_count() const {
-    return std::min<std::uint64_t>(row_count * kMaxBlockSize,
-                                   get_piece_size(blob.size) - first_row * kMaxBlockSize);
-  }
+// The most bytes of a batch that a client waits for.
+inline constexpr std::uint64_t kShortBatchBytes = 4 * kMaxBlockSize;
 
-  BlobReference blob;
-  RowIndex first_row = 0;
-  RowIndex row_count = 0;  // In [1, kMaxBlocksPerMessage].
-  bool is_staged = false;  // The write that links the blob has no known version.
-};
+// Returns whether the cost of `batch` lies in its bytes, and not in the number of its pieces.
+inline bool is_long_batch(const BlockBatch& batch) {
+  return batch.work_class != WorkClass::kUrgent &&
+         batch.count_bytes() > std::max(kShortBatchBytes, batch.ranges.size() * kMaxBlockSize);
+}
 
-// The ranges of one shard that share their requests: at most kMaxRowsPerFetch rows.
-struct BlockBatch {
-  ShardId shard;
-  std::vector<BlockRange> ranges;
-  WorkClass work_class = WorkClass::kUrgent;
-  bool is_rebuild = false;  // The sources charge the reads to the rebuild budget.
-  // recover_blocks decodes no row of a staged write that 3 slots lack, as after a refused PUT.
-  bool requires_write_quorum = false;
-  bool skips_renewal = false;  // See BlobRows.
-};
+// A call to a silent node is checked at this interval, and each check pings the node.
+inline constexpr Duration kSilenceCheckInterval = 200ms;
+// A node that has answered no ping for this long is frozen or unreachable.
+inline constexpr Duration kMaxSilence = 500ms;
+
+// Returns the slots other than batch.shard.slot, in the order in which they serve as sources. It
+// is the same for all batches that start with the same blob, so that each source reads on.
+std::vector<SlotIndex> list_source_slots(const BlockBatch& batch);
 
 // For each range of a batch, blocks that match the writer's checksums, by ascending row.
 using BatchBlocks = std::vector<Result<std::vector<Block>>>;
+
+// Returns the blocks of batch.shard in `response`, or for each range the reason to reject it.
+BatchBlocks take_verified_blocks(const BlockBatch& batch, Result<GetPiecesResponse> response);
 
 // Copies the blocks from the owner of the slot, and omits those that it lacks.
 Task<BatchBlocks> copy_blocks_from_owner(ClusterConnection& connection, const BlockBatch& batch);
@@ -43,7 +40,8 @@ Task<BatchBlocks> copy_blocks_from_owner(ClusterConnection& connection, const Bl
 // 8 other slots. Omits a block only on proof that it cannot be decoded: the fenced holders of 5
 // slots lack it or are declared lost. For a staged write, 3 such slots suffice if the rest of the 5
 // are down. A range fails if too few holders answer for either outcome: with kNotFound if only a
-// holder that is out could make it decodable.
-Task<BatchBlocks> recover_blocks(ClusterConnection& connection, const BlockBatch& batch);
+// holder that is out could make it decodable. After `deadline`, it asks no busy holder again.
+Task<BatchBlocks> recover_blocks(ClusterConnection& connection, const BlockBatch& batch,
+                                 TimePoint deadline = kNoDeadline);
 
 }  // namespace dodeca

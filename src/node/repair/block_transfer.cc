@@ -1,23 +1,25 @@
 #include "node/repair/block_transfer.h"
 
 #include "codec/layout.h"
-#include "protocol/reconciliation_protocol.h"
+#include "node/repair/piece_decoder.h"
 #include "runtime/work_scheduler.h"
 
 namespace dodeca {
 namespace {
 
-std::vector<BlockRange> split_into_ranges(const BlobReference& blob,
-                                          const std::vector<RowIndex>& rows, bool is_staged) {
-  std::vector<BlockRange> ranges;
-  for (const RowIndex row : rows) {
-    if (ranges.empty() || ranges.back().first_row + ranges.back().row_count != row ||
-        ranges.back().row_count == kRowsPerRange) {
-      ranges.push_back({blob, row, 0, is_staged});
-    }
-    ++ranges.back().row_count;
+// Each small piece costs its source a lookup, and may cost a seek.
+constexpr std::size_t kMaxRangesPerBatch = 64;
+
+// Returns the first of `rows` and those that follow it without a gap, up to `max_row_count`.
+BlockRange take_range(const BlobReference& blob, std::span<const RowIndex>& rows,
+                      RowIndex max_row_count, bool is_staged) {
+  BlockRange range{blob, rows.front(), 0, is_staged};
+  while (range.row_count < std::min<std::size_t>(max_row_count, rows.size()) &&
+         rows[range.row_count] == range.first_row + range.row_count) {
+    ++range.row_count;
   }
-  return ranges;
+  rows = rows.subspan(range.row_count);
+  return range;
 }
 
 }  // namespace
@@ -61,19 +63,34 @@ Task<> BlockTransfer::add_item(TransferItem new_item, std::span<const BlobRefere
       return row < first_row || (kind_ == TransferKind::kSupersededBlobs &&
                                  store_.is_row_retained(shard_.group, blob.id, row));
     });
-    for (const BlockRange& range :
-         split_into_ranges(blob, *rows, item.write.state == WriteState::kStaged)) {
+    for (std::span<const RowIndex> remaining_rows = *rows; !remaining_rows.empty();) {
+      const RowIndex max_row_count = std::min<std::uint64_t>(
+          {kMaxBlocksPerMessage, get_max_batch_row_count() - batch_.row_count,
+           std::max(max_batch_bytes_, kShortBatchBytes) / kMaxBlockSize});
+      const BlockRange range =
+          take_range(blob, remaining_rows, max_row_count, item.write.state == WriteState::kStaged);
       batch_.blocks.ranges.push_back(range);
       batch_.items.push_back(&item);
       batch_.byte_count += range.get_byte_count();
       batch_.row_count += range.row_count;
-      if (batch_.byte_count >= max_batch_bytes_ ||
-          batch_.row_count + kRowsPerRange > kMaxRowsPerFetch) {
-        co_await start_batch();
-      }
+      if (is_batch_full()) co_await start_batch();
       if (!item.status || item.is_abandoned) co_return;
     }
   }
+}
+
+RowIndex BlockTransfer::get_max_batch_row_count() const {
+  return context_.connection.get_map()->header.feature_version >= kFeatureVersion4
+             ? kMaxRowsPerFetch
+             : kMaxRowsPerFetchBeforeVersion4;
+}
+
+bool BlockTransfer::is_batch_full() const {
+  // More bytes of small pieces would only hold more memory.
+  const bool has_small_pieces = batch_.byte_count <= batch_.items.size() * kMaxBlockSize;
+  return batch_.byte_count >=
+             (has_small_pieces ? std::min(max_batch_bytes_, kShortBatchBytes) : max_batch_bytes_) ||
+         batch_.row_count >= get_max_batch_row_count() || batch_.items.size() >= kMaxRangesPerBatch;
 }
 
 Task<> BlockTransfer::start_batch() {
@@ -86,10 +103,9 @@ Task<> BlockTransfer::start_batch() {
   if (cause && !is_urgent) {
     const bool is_barrier_owner =
         is_awaited_by_barrier(*context_.connection.get_map(), shard_, *cause);
-    permit = co_await context_.budget.acquire_batch(*cause, is_barrier_owner, batch.byte_count,
-                                                    batch.items.size());
     batch.blocks.work_class =
         *cause == RepairCause::kMoveCopy ? WorkClass::kMove : WorkClass::kRepair;
+    permit = co_await context_.budget.acquire_batch(*cause, is_barrier_owner, batch.blocks);
     co_await context_.runtime.get_scheduler().wait_for_turn(
         is_barrier_owner ? WorkClass::kUrgent : batch.blocks.work_class,
         WorkScheduler::compute_cost(batch.items.size(), batch.byte_count));
@@ -110,9 +126,9 @@ Task<> BlockTransfer::start_batch() {
 
 Task<> BlockTransfer::fetch_batch(PendingBatch batch, RepairCause cause,
                                   Semaphore::Permit /*permit*/) {
-  BatchBlocks blocks = co_await (cause == RepairCause::kMoveCopy
-                                     ? copy_batch(batch.blocks)
-                                     : recover_blocks(context_.connection, batch.blocks));
+  BatchBlocks blocks =
+      co_await (cause == RepairCause::kMoveCopy ? copy_batch(batch.blocks)
+                                                : decode_batch(context_, batch.blocks));
   TaskScope writes;
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     writes.spawn(store_range(batch.blocks.ranges[index], std::move(blocks[index]), cause,
@@ -149,6 +165,9 @@ Task<> BlockTransfer::store_range(BlockRange range, Result<std::vector<Block>> b
   });
   const bool is_linked =
       kind_ == TransferKind::kStoredWrites || kind_ == TransferKind::kAwaitedWrite;
+  Semaphore::Permit permit;
+  if (kind_ != TransferKind::kAwaitedWrite)
+    permit = co_await context_.budget.acquire_write(range.get_byte_count());
   const Result<std::uint64_t> written_bytes = co_await store_.put_blocks(
       shard_, range.blob.id, std::move(*blocks),
       {.write = make_background_write(),

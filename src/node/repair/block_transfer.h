@@ -52,6 +52,8 @@ class BlockTransfer {
   };
 
   Task<> add_item(TransferItem new_item, std::span<const BlobReference> blobs, RowIndex first_row);
+  bool is_batch_full() const;
+  RowIndex get_max_batch_row_count() const;
   Task<> start_batch();
   Task<> fetch_batch(PendingBatch batch, RepairCause cause, Semaphore::Permit permit);
   Task<BatchBlocks> copy_batch(const BlockBatch& batch);
@@ -63,7 +65,7 @@ class BlockTransfer {
   Store& store_ = context_.store;
   const ShardId shard_;
   const TransferKind kind_;
-  std::uint64_t max_batch_bytes_ = kMaxRepairBatchBytes;
+  std::uint64_t max_batch_bytes_ = kShortBatchBytes;
   bool is_out_of_space_ = false;
   std::deque<TransferItem> items_;
   PendingBatch batch_;

@@ -1,14 +1,15 @@
 #pragma once
 
 #include "node/repair/move_copier.h"
+#include "node/repair/piece_decoder.h"
 
 namespace dodeca {
 
 // Fetches the missing pieces of stored writes, within the bandwidth budgets, and counts the bytes.
 class PieceRepairer {
  public:
-  PieceRepairer(ClusterConnection& connection, Store& store, ShardTable& table)
-      : context_{connection, store, table} {}
+  PieceRepairer(RpcServer& server, ClusterConnection& connection, Store& store, ShardTable& table)
+      : context_{connection, store, table}, decoder_(server, context_) {}
 
   // Succeeds when each write of the shard that was incomplete at the call has its pieces or is in
   // shard.skipped_writes, and so has each later write that links its blobs. A skip whose proof is
@@ -31,6 +32,7 @@ class PieceRepairer {
  private:
   RepairContext context_;
   MoveCopier move_copier_{context_};
+  PieceDecoder decoder_;
 };
 
 }  // namespace dodeca

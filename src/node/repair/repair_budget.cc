@@ -5,6 +5,15 @@ namespace {
 
 constexpr std::size_t kConcurrentPageCount = 16;
 constexpr std::size_t kMaxBufferedBytes = 16 << 20;
+// One batch is read while the one before is written.
+constexpr std::size_t kMaxCopyBytes = 24 << 20;
+// A refill at the speed of a hard disk needs three quarters of the time of all 11 sources.
+constexpr std::size_t kMaxLongBatchBytes = 64 << 20;
+// Two of the longest batches.
+constexpr std::size_t kMaxDecodingBytes = 132 << 20;
+// The store refuses background mutations beyond 16 MiB.
+constexpr std::size_t kMaxQueuedWriteBytes = 12 << 20;
+constexpr std::uint64_t kMaxBatchBytes = kMaxRowsPerFetch * kMaxBlockSize;
 // What a range counts toward kMaxBufferedBytes besides its blocks.
 constexpr std::uint64_t kRangeOverheadBytes = 12 << 10;
 // A node that lacks CPU time completes few round trips within barrier_timeout, so each must carry
@@ -23,7 +32,10 @@ RepairBudget::RepairBudget(Runtime& runtime)
       concurrent_pages_{Semaphore(kConcurrentPageCount), Semaphore(kConcurrentPageCount),
                         Semaphore(kConcurrentPageCount), Semaphore(kConcurrentPageCount)},
       buffered_bytes_(kMaxBufferedBytes),
-      buffered_copy_bytes_(kMaxBufferedBytes) {}
+      buffered_copy_bytes_(kMaxCopyBytes),
+      long_batch_bytes_(kMaxLongBatchBytes),
+      decoding_bytes_(kMaxDecodingBytes),
+      queued_write_bytes_(kMaxQueuedWriteBytes) {}
 
 void RepairBudget::set_rates(const HeartbeatResponse& response) {
   move_limiter_.set_rate(response.move_bytes_per_second);
@@ -32,8 +44,7 @@ void RepairBudget::set_rates(const HeartbeatResponse& response) {
 
 std::uint64_t RepairBudget::get_max_batch_bytes(RepairCause cause) {
   const RateLimiter* limiter = find_limiter(cause);
-  return limiter != nullptr ? std::min(kMaxRepairBatchBytes, limiter->get_burst_bytes())
-                            : kMaxRepairBatchBytes;
+  return limiter != nullptr ? std::min(kMaxBatchBytes, limiter->get_burst_bytes()) : kMaxBatchBytes;
 }
 
 Semaphore& RepairBudget::get_page_semaphore(RepairCause cause, bool is_awaited_by_barrier) {
@@ -42,17 +53,22 @@ Semaphore& RepairBudget::get_page_semaphore(RepairCause cause, bool is_awaited_b
 }
 
 Task<Semaphore::Permit> RepairBudget::acquire_batch(RepairCause cause, bool is_awaited_by_barrier,
-                                                    std::uint64_t byte_count,
-                                                    std::size_t range_count) {
+                                                    const BlockBatch& batch) {
+  const std::uint64_t byte_count = batch.count_bytes();
   if (RateLimiter* limiter = find_limiter(cause)) co_await limiter->acquire_bytes(byte_count);
   // The slot is unavailable until the remainder has arrived, so it is charged without waiting.
   if (cause == RepairCause::kMoveRemainder) move_limiter_.charge_bytes(byte_count);
   const std::uint64_t cost =
-      byte_count +
-      range_count * (is_awaited_by_barrier ? kBarrierRangeOverheadBytes : kRangeOverheadBytes);
-  co_return co_await (cause == RepairCause::kMoveCopy
-                          ? buffered_copy_bytes_.acquire(cost)
-                          : buffered_bytes_.acquire(cost * kDataSlotCount));
+      byte_count + batch.ranges.size() *
+                       (is_awaited_by_barrier ? kBarrierRangeOverheadBytes : kRangeOverheadBytes);
+  if (cause == RepairCause::kMoveCopy) co_return co_await buffered_copy_bytes_.acquire(cost);
+  co_return co_await (is_long_batch(batch) ? long_batch_bytes_.acquire(cost)
+                                           : buffered_bytes_.acquire(cost * kDataSlotCount));
+}
+
+Task<Semaphore::Permit> RepairBudget::acquire_decoding(const BlockBatch& batch) {
+  return decoding_bytes_.acquire((batch.count_bytes() + batch.ranges.size() * kRangeOverheadBytes) *
+                                 kDataSlotCount);
 }
 
 bool RepairBudget::detect_space_shortage(const StoreUsage& usage) {
