@@ -80,8 +80,13 @@ void ShardState::finish_catch_up(Epoch start_epoch) {
 }
 
 void ShardState::finish_copy() {
-  DODECA_CHECK(phase_ == ShardPhase::kCopying);
+  DODECA_CHECK(phase_ == ShardPhase::kCopying || phase_ == ShardPhase::kRefreshing);
   phase_ = ShardPhase::kCopied;
+}
+
+void ShardState::expire_copy() {
+  DODECA_CHECK(phase_ == ShardPhase::kCopied);
+  phase_ = ShardPhase::kRefreshing;
 }
 
 void ShardState::record_hash_change(const HashChange& change, TimePoint now) {

@@ -19,15 +19,18 @@ enum class ShardRole { kOwner, kPreviousHolder, kDestination };
 //            <----------            <----------------
 //          discard_records       apply_map with a later catch_up_epoch
 //
-//            finish_copy
-//   kCopying ----------> kCopied                      kRetaining
+//            finish_copy         expire_copy
+//   kCopying ----------> kCopied ----------> kRefreshing          kRetaining
+//                                <----------
+//                                finish_copy
 enum class ShardPhase {
-  kSyncing,    // An owner that may lack records. Its replies count toward no quorum.
-  kRepairing,  // A synced owner that may lack pieces, or the writes of a time when it was down.
-  kComplete,   // An owner whose catch-up has finished.
-  kCopying,    // The destination of a move.
-  kCopied,     // A destination that is ready for the switch.
-  kRetaining,  // A previous holder.
+  kSyncing,     // An owner that may lack records. Its replies count toward no quorum.
+  kRepairing,   // A synced owner that may lack pieces, or the writes of a time when it was down.
+  kComplete,    // An owner whose catch-up has finished.
+  kCopying,     // The destination of a move.
+  kCopied,      // A destination that is ready for the switch.
+  kRetaining,   // A previous holder.
+  kRefreshing,  // A destination whose switch was held, and which may lack the writes since.
 };
 
 // The work of the garbage collector on one shard. A checkpoint and a collection can overlap.
@@ -79,6 +82,7 @@ class ShardState {
   // `start_epoch` is that of the map at the start of the pass.
   void finish_catch_up(Epoch start_epoch);
   void finish_copy();
+  void expire_copy();
 
   void record_hash_change(const HashChange& change, TimePoint now);
   // Returns `root_hash` without the effects of the writes begun at or after the changed_epoch. It

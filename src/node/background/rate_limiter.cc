@@ -12,6 +12,11 @@ constexpr Seconds kMaxBurst = 500ms;
 constexpr Seconds kMinWait = 10ms;
 constexpr Seconds kMaxWait = 1h;
 
+Task<> notify_after(Task<> task, Notifier& finished) {
+  co_await task;
+  finished.notify_all();
+}
+
 }  // namespace
 
 void RateLimiter::set_rate(std::optional<std::uint64_t> bytes_per_second) {
@@ -30,6 +35,15 @@ Task<> RateLimiter::acquire_bytes(std::uint64_t byte_count) {
         runtime_, refill_time_ + std::chrono::ceil<Duration>(std::clamp(wait, kMinWait, kMaxWait)));
   }
   charge_bytes(byte_count);
+}
+
+Task<bool> RateLimiter::acquire_bytes_before(std::uint64_t byte_count, TimePoint deadline) {
+  if (runtime_.get_time() >= deadline) co_return false;
+  Notifier finished;
+  TaskScope acquisition;
+  acquisition.spawn(notify_after(acquire_bytes(byte_count), finished));
+  if (!acquisition.empty()) co_await finished.wait_until(runtime_, deadline);
+  co_return acquisition.empty();
 }
 
 std::optional<Duration> RateLimiter::reserve_bytes(std::uint64_t byte_count, Duration max_delay) {

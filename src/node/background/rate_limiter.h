@@ -14,6 +14,8 @@ class RateLimiter {
   void set_rate(std::optional<std::uint64_t> bytes_per_second);
   // Waits, in order of arrival, until the rate is positive and there is no debt.
   Task<> acquire_bytes(std::uint64_t byte_count);
+  // The same, but returns false at `deadline`, without a charge.
+  Task<bool> acquire_bytes_before(std::uint64_t byte_count, TimePoint deadline);
   // Counts the bytes and returns how long their transfer must wait, unless that would exceed
   // `max_delay`. Requires: the rate is positive and limited.
   std::optional<Duration> reserve_bytes(std::uint64_t byte_count, Duration max_delay);

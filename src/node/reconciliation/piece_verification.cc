@@ -102,4 +102,13 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
   co_return response;
 }
 
+Task<Status> read_back_shard(Runtime& runtime, Store& store, ShardId shard, WriteId first_id) {
+  for (std::optional<WriteId> cursor = first_id; cursor;) {
+    const auto page = co_await verify_shard_page(runtime, store, shard, *cursor, 0s);
+    DODECA_CO_RETURN_IF_ERROR(page);
+    cursor = page->next_cursor;
+  }
+  co_return {};
+}
+
 }  // namespace dodeca

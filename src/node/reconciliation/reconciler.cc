@@ -2,6 +2,7 @@
 
 #include "cluster/backoff.h"
 #include "common/log.h"
+#include "map/admission.h"
 #include "map/availability.h"
 #include "map/slot_holders.h"
 #include "node/background/garbage_collector.h"
@@ -77,6 +78,8 @@ void Reconciler::fill_report(HeartbeatRequest& request) const {
     const ShardOwnership ownership{shard->id, shard->ownership_epoch};
     if (shard->role == ShardRole::kDestination) {
       if (shard->get_phase() == ShardPhase::kCopied) request.copied_shards.push_back(ownership);
+      request.runnable_copy_count += shard->get_phase() == ShardPhase::kRefreshing &&
+                                     can_switch_to_destination(*map, shard->id);
       if (!is_pass_due(*shard)) continue;
       ++request.runnable_copy_count;
       // A failure is outdated once another copy from the same source has succeeded.
@@ -227,15 +230,12 @@ Task<Status> Reconciler::run_copy_pass(ShardState& shard) {
   DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, {runtime_.get_time()}));
   // Reads the copy back. What this discards, and what the source lacked, is fetched after the
   // switch.
-  for (std::optional<WriteId> cursor = WriteId{}; cursor;) {
-    const auto page = co_await verify_shard_page(runtime_, store_, shard.id, *cursor, 0s);
-    DODECA_CO_RETURN_IF_ERROR(page);
-    cursor = page->next_cursor;
-  }
+  DODECA_CO_RETURN_IF_ERROR(co_await read_back_shard(runtime_, store_, shard.id, WriteId{}));
   DODECA_CO_RETURN_IF_ERROR(co_await repairer_.copy_unlinked_blobs(shard.id));
   shard.finish_copy();
   log_info("copied group={} slot={}: ready to switch at epoch={}", to_integer(shard.id.group),
            shard.id.slot, connection_.get_map()->epoch);
+  shard.tasks.spawn(refresher_.run_refreshes(shard, observer_));
   co_return {};
 }
 

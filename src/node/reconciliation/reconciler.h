@@ -1,6 +1,7 @@
 #pragma once
 
 #include "node/reconciliation/anti_entropy.h"
+#include "node/reconciliation/copy_refresher.h"
 
 namespace dodeca {
 
@@ -45,6 +46,7 @@ class Reconciler {
   RecordPuller& puller_;
   PieceRepairer& repairer_;
   AntiEntropy anti_entropy_;
+  CopyRefresher refresher_{connection_, store_, puller_, repairer_};
   Semaphore concurrent_copies_{4};
   // On a node that lacks CPU time, a barrier lasts for its round trips divided by this number.
   Semaphore concurrent_barrier_pulls_{128};

@@ -105,7 +105,13 @@ Task<> BlockTransfer::start_batch() {
         is_awaited_by_barrier(*context_.connection.get_map(), shard_, *cause);
     batch.blocks.work_class =
         *cause == RepairCause::kMoveCopy ? WorkClass::kMove : WorkClass::kRepair;
-    permit = co_await context_.budget.acquire_batch(*cause, is_barrier_owner, batch.blocks);
+    Result<Semaphore::Permit> result =
+        co_await context_.budget.acquire_batch(*cause, is_barrier_owner, batch.blocks, deadline_);
+    if (!result) {
+      for (TransferItem* item : batch.items) item->status = Failure(result.error());
+      co_return;
+    }
+    permit = std::move(*result);
     co_await context_.runtime.get_scheduler().wait_for_turn(
         is_barrier_owner ? WorkClass::kUrgent : batch.blocks.work_class,
         WorkScheduler::compute_cost(batch.items.size(), batch.byte_count));

@@ -28,8 +28,10 @@ struct TransferItem {
 // Fetches and stores the missing blocks of blobs of one shard, whose ranges share batches.
 class BlockTransfer {
  public:
-  BlockTransfer(RepairContext& context, ShardId shard, TransferKind kind)
-      : context_(context), shard_(shard), kind_(kind) {}
+  // The items of the batches for which the throttle has no room before `deadline` fail.
+  BlockTransfer(RepairContext& context, ShardId shard, TransferKind kind,
+                TimePoint deadline = kNoDeadline)
+      : context_(context), shard_(shard), kind_(kind), deadline_(deadline) {}
 
   void set_max_batch_bytes(std::uint64_t byte_count) { max_batch_bytes_ = byte_count; }
   // Each adds one item, and completes when all its full batches have started.
@@ -65,6 +67,7 @@ class BlockTransfer {
   Store& store_ = context_.store;
   const ShardId shard_;
   const TransferKind kind_;
+  const TimePoint deadline_;
   std::uint64_t max_batch_bytes_ = kShortBatchBytes;
   bool is_out_of_space_ = false;
   std::deque<TransferItem> items_;

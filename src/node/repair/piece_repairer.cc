@@ -6,8 +6,9 @@
 
 namespace dodeca {
 
-Task<Status> PieceRepairer::repair_shard(ShardState& shard, MinProofTimes min_proof_times) {
-  return repair_incomplete_writes(context_, shard, min_proof_times);
+Task<Status> PieceRepairer::repair_shard(ShardState& shard, MinProofTimes min_proof_times,
+                                         TimePoint deadline) {
+  return repair_incomplete_writes(context_, shard, min_proof_times, deadline);
 }
 
 Task<Result<bool>> PieceRepairer::repair_write_now(ShardId shard, WriteRecord record) {

@@ -13,8 +13,10 @@ class PieceRepairer {
 
   // Succeeds when each write of the shard that was incomplete at the call has its pieces or is in
   // shard.skipped_writes, and so has each later write that links its blobs. A skip whose proof is
-  // older than `min_proof_times` is checked again.
-  Task<Status> repair_shard(ShardState& shard, MinProofTimes min_proof_times);
+  // older than `min_proof_times` is checked again. From `deadline` on, it starts no
+  // batch and fails.
+  Task<Status> repair_shard(ShardState& shard, MinProofTimes min_proof_times,
+                            TimePoint deadline = kNoDeadline);
   // If the shard is being moved here, copies from its source the blocks of unfinished uploads, and
   // those of superseded versions that a download may need. They must not block the move, so it
   // fails only if the map has interrupted the copy.

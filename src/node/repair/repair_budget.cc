@@ -52,10 +52,16 @@ Semaphore& RepairBudget::get_page_semaphore(RepairCause cause, bool is_awaited_b
                                : concurrent_pages_.at(to_integer(cause));
 }
 
-Task<Semaphore::Permit> RepairBudget::acquire_batch(RepairCause cause, bool is_awaited_by_barrier,
-                                                    const BlockBatch& batch) {
+Task<Result<Semaphore::Permit>> RepairBudget::acquire_batch(RepairCause cause,
+                                                            bool is_awaited_by_barrier,
+                                                            const BlockBatch& batch,
+                                                            TimePoint deadline) {
   const std::uint64_t byte_count = batch.count_bytes();
-  if (RateLimiter* limiter = find_limiter(cause)) co_await limiter->acquire_bytes(byte_count);
+  if (RateLimiter* limiter = find_limiter(cause);
+      limiter != nullptr && !co_await limiter->acquire_bytes_before(byte_count, deadline)) {
+    co_return make_error(ErrorCode::kTimeout, "the throttle has no room for byte_count={}",
+                         byte_count);
+  }
   // The slot is unavailable until the remainder has arrived, so it is charged without waiting.
   if (cause == RepairCause::kMoveRemainder) move_limiter_.charge_bytes(byte_count);
   const std::uint64_t cost =

@@ -32,10 +32,11 @@ class RepairScan {
  public:
   // If `is_repetition`, it repairs only the unskipped writes that link other blobs.
   RepairScan(RepairContext& context, ShardState& shard, MinProofTimes min_proof_times,
-             bool is_repetition)
+             TimePoint deadline, bool is_repetition)
       : context_(context),
         shard_(shard),
         min_proof_times_(min_proof_times),
+        deadline_(deadline),
         is_repetition_(is_repetition) {}
 
   Task<Status> repair_pages();
@@ -54,6 +55,7 @@ class RepairScan {
   ShardState& shard_;
   LossTracker losses_{context_, shard_};
   const MinProofTimes min_proof_times_;
+  const TimePoint deadline_;
   const bool is_repetition_;
   bool has_found_link_ = false;
 };
@@ -72,6 +74,8 @@ Task<Status> RepairScan::repair_pages() {
     shard_.skipped_writes.retain_page(cursor, *ids, is_last_page);
     if (ids->empty()) co_return status;
     DODECA_CO_RETURN_IF_ERROR(context_.find_cause(shard_.id));
+    if (context_.runtime.get_time() >= deadline_)
+      co_return make_error(ErrorCode::kTimeout, "the deadline of the repair has passed");
     // A write that cannot be repaired yet does not delay the later ones.
     if (const Status result = co_await repair_page(*ids); !result) status = result;
     if (is_last_page || has_error_code(status, ErrorCode::kNoSpace)) co_return status;
@@ -87,7 +91,7 @@ Task<Status> RepairScan::repair_page(const std::vector<WriteId>& ids) {
   Semaphore& concurrent_pages = context_.budget.get_page_semaphore(
       *cause, is_awaited_by_barrier(*context_.connection.get_map(), shard_.id, *cause));
   const Semaphore::Permit permit = co_await concurrent_pages.acquire();
-  BlockTransfer transfer(context_, shard_.id, TransferKind::kStoredWrites);
+  BlockTransfer transfer(context_, shard_.id, TransferKind::kStoredWrites, deadline_);
   const auto staged_link_ids = co_await start_repairs(ids, *cause, transfer);
   DODECA_CO_RETURN_IF_ERROR(staged_link_ids);
   co_await transfer.finish_items();
@@ -141,13 +145,13 @@ Task<Result<std::set<WriteId>>> RepairScan::start_repairs(const std::vector<Writ
 }  // namespace
 
 Task<Status> repair_incomplete_writes(RepairContext& context, ShardState& shard,
-                                      MinProofTimes min_proof_times) {
+                                      MinProofTimes min_proof_times, TimePoint deadline) {
   shard.skipped_writes.start_scan();
   Status status;
   // A completion or a revision takes over the blobs of a write, under an id that a running scan
   // does not list.
   for (bool is_repetition = false; status; is_repetition = true) {
-    RepairScan scan(context, shard, min_proof_times, is_repetition);
+    RepairScan scan(context, shard, min_proof_times, deadline, is_repetition);
     status = co_await scan.repair_pages();
     if (is_repetition && !scan.has_found_link()) break;
   }

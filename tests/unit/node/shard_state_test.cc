@@ -32,7 +32,10 @@ std::vector<Event> list_events() {
       {"discard_records",
        [](ShardState& state) { state.discard_records(); },
        {{kSyncing, kSyncing}, {kRepairing, kSyncing}, {kCopying, kCopying}}},
-      {"finish_copy", [](ShardState& state) { state.finish_copy(); }, {{kCopying, kCopied}}},
+      {"finish_copy",
+       [](ShardState& state) { state.finish_copy(); },
+       {{kCopying, kCopied}, {kRefreshing, kCopied}}},
+      {"expire_copy", [](ShardState& state) { state.expire_copy(); }, {{kCopied, kRefreshing}}},
       {"finish_barrier",
        [](ShardState& state) { state.finish_barrier(kStartEpoch, kStartEpoch); },
        {{kRepairing, kRepairing}, {kComplete, kComplete}}},
@@ -43,6 +46,7 @@ std::vector<Event> list_events() {
         {kComplete, kRepairing},
         {kCopying, kCopying},
         {kCopied, kCopied},
+        {kRefreshing, kRefreshing},
         {kRetaining, kRetaining}}},
       {"an older map",
        [](ShardState& state) { state.apply_map(kStartEpoch - 1, kStartEpoch); },
@@ -52,19 +56,20 @@ std::vector<Event> list_events() {
 
 std::unique_ptr<ShardState> make_state(ShardPhase phase) {
   ShardRole role = phase == kRetaining ? ShardRole::kPreviousHolder : ShardRole::kOwner;
-  if (phase == kCopying || phase == kCopied) role = ShardRole::kDestination;
+  if (phase == kCopying || phase == kCopied || phase == kRefreshing) role = ShardRole::kDestination;
   auto state = std::make_unique<ShardState>(kShard, role, kStartEpoch);
   state->apply_map(kStartEpoch, kStartEpoch);
   if (phase == kRepairing || phase == kComplete) state->finish_sync();
   if (phase == kComplete) state->finish_catch_up(kStartEpoch);
-  if (phase == kCopied) state->finish_copy();
+  if (phase == kCopied || phase == kRefreshing) state->finish_copy();
+  if (phase == kRefreshing) state->expire_copy();
   return state;
 }
 
 TEST(ShardStateTest, EachEventHasItsTransitionOrAborts) {
   for (const Event& event : list_events()) {
     for (const ShardPhase phase :
-         {kSyncing, kRepairing, kComplete, kCopying, kCopied, kRetaining}) {
+         {kSyncing, kRepairing, kComplete, kCopying, kCopied, kRefreshing, kRetaining}) {
       SCOPED_TRACE(testing::Message() << event.name << " in phase " << static_cast<int>(phase));
       const std::unique_ptr<ShardState> state = make_state(phase);
       ASSERT_EQ(state->get_phase(), phase);
@@ -79,7 +84,8 @@ TEST(ShardStateTest, EachEventHasItsTransitionOrAborts) {
 }
 
 TEST(ShardStateTest, OnlyASyncedOwnerVotesAndOnlyACompleteOneIsAvailable) {
-  for (const ShardPhase phase : {kSyncing, kRepairing, kComplete, kCopying, kCopied, kRetaining}) {
+  for (const ShardPhase phase :
+       {kSyncing, kRepairing, kComplete, kCopying, kCopied, kRefreshing, kRetaining}) {
     EXPECT_EQ(make_state(phase)->is_synced(), phase == kRepairing || phase == kComplete);
     EXPECT_EQ(make_state(phase)->is_available(kStartTime), phase == kComplete);
   }
