@@ -9,12 +9,19 @@ namespace {
 // Bounds the memory, and the time for which the manifest's encoding blocks the event loop.
 constexpr std::size_t kMaxEntryCount = 16384;
 // Each run is synced, so a client's read waits for at most one: 18 ms on a hard disk.
-constexpr std::uint64_t kContendedRunSize = 2 << 20;
+constexpr std::uint64_t kShortRunSize = 2 << 20;
 // A hard disk spends a tenth of such a run on its sync.
-constexpr std::uint64_t kUncontendedRunSize = 16 << 20;
+constexpr std::uint64_t kLongRunSize = 16 << 20;
 // A later compaction reads an entry at once.
 constexpr RowIndex kMaxRowsPerEntry = 64;
 constexpr std::size_t kEntriesPerStep = 64;
+
+// A client that reads the fast directory may read the data directory next.
+std::uint64_t get_run_size(const StoreContext& context) {
+  return context.slow_tier_time.has_clients() || context.log_directory_time.has_clients()
+             ? kShortRunSize
+             : kLongRunSize;
+}
 
 void add_to_manifest(ColdManifest& manifest, const LogRecord& record, const Block& block) {
   if (!manifest.empty()) {
@@ -89,6 +96,9 @@ Task<Result<std::uint64_t>> ColdWriter::write_file(File& file, SegmentId segment
   std::uint64_t run_offset = 0;
   std::uint64_t end_offset = kFileHeaderSize;
   std::size_t source_count = 0;
+  // The disk writes one run while the next one is read.
+  Status write_status;
+  TaskScope pending_write;
   for (const auto& [key, source] : sources) {
     if (++source_count % kEntriesPerStep == 0) co_await context_.runtime.yield_to_event_loop();
     const auto blocks = co_await context_.read_extents(source.record.shard,
@@ -100,29 +110,29 @@ Task<Result<std::uint64_t>> ColdWriter::write_file(File& file, SegmentId segment
           {reinterpret_cast<const char*>(make_block_prefix(block).data()), kBlockPrefixSize}));
       run.push_back(block.data);
       end_offset += kBlockPrefixSize + block.data.size();
-      const std::uint64_t run_size =
-          context_.slow_tier_time.is_contended() ? kContendedRunSize : kUncontendedRunSize;
-      if (end_offset < run_offset + run_size) continue;
-      DODECA_CO_RETURN_IF_ERROR(
-          co_await write_run(file, std::exchange(run_offset, end_offset), std::exchange(run, {})));
+      if (end_offset < run_offset + get_run_size(context_)) continue;
+      co_await pending_write.join_all();
+      DODECA_CO_RETURN_IF_ERROR(write_status);
+      pending_write.spawn(write_run(file, std::exchange(run_offset, end_offset), std::exchange(run, {}), write_status));
     }
   }
   run.push_back(encode_cold_trailer(identity.disk_id, segment, end_offset, manifest));
   end_offset += run.back().size();
-  DODECA_CO_RETURN_IF_ERROR(co_await write_run(file, run_offset, std::move(run)));
+  co_await pending_write.join_all();
+  if (write_status) co_await write_run(file, run_offset, std::move(run), write_status);
+  DODECA_CO_RETURN_IF_ERROR(write_status);
   co_return end_offset;
 }
 
-Task<Status> ColdWriter::write_run(File& file, std::uint64_t offset, BufferChain bytes) {
+Task<> ColdWriter::write_run(File& file, std::uint64_t offset, BufferChain bytes, Status& status) {
   // In a nearly full fast directory, the writes of clients will soon wait for this one.
   const auto turn = co_await context_.slow_tier_time.acquire_turn(
       context_.is_log_nearly_full() ? WorkClass::kUrgent : WorkClass::kRepair);
   const TimePoint start_time = context_.runtime.get_time();
   // A data directory that completes no write is reported as stalled.
   const ReadTracker::PendingRead pending_write(context_.reads, start_time, 0);
-  DODECA_CO_RETURN_IF_ERROR(co_await file.write(offset, std::move(bytes), Durability::kSynced));
-  context_.reads.record_completion(start_time, context_.runtime.get_time());
-  co_return Status();
+  status = co_await file.write(offset, std::move(bytes), Durability::kSynced);
+  if (status) context_.reads.record_completion(start_time, context_.runtime.get_time());
 }
 
 Task<> ColdWriter::apply_entries(std::vector<ColdEntry> entries) {
