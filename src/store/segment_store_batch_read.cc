@@ -14,6 +14,7 @@ constexpr std::size_t kConcurrentRunCount = 4;
 constexpr std::uint64_t kMaxGapSize = 1 << 20;
 // Covers the head of a log record between two parts of a piece.
 constexpr std::uint64_t kMaxAdjacentGapSize = 2 * kPageSize;
+constexpr std::uint64_t kMinUncachedSize = 512 << 10;
 // After this, a request reads its remainder without pauses, so that it meets its deadline on a
 // saturated disk.
 constexpr Duration kMaxYieldingDuration = 1s;
@@ -33,7 +34,7 @@ std::uint64_t count_stored_bytes(std::span<const RangeExtent> items) {
 // Reads the extents of one request that lie on one disk.
 struct BatchRead {
   Task<> read_extent(RangeExtent item) {
-    auto result = co_await context.read_extents(shard, item.blob, {item.extent});
+    auto result = co_await context.read_extents(shard, item.blob, {item.extent}, mode);
     if (result) {
       std::ranges::move(*result, std::back_inserter(blocks[item.range_index]));
     } else {
@@ -46,8 +47,7 @@ struct BatchRead {
     const Extent& last = run.back().extent;
     const std::uint64_t size = last.offset + last.rows.get_stored_size() - first.offset;
     const Buffer bytes =
-        (co_await context.read_range(first.segment, first.offset, size, ReadMode::kCached))
-            .value_or(Buffer());
+        (co_await context.read_range(first.segment, first.offset, size, mode)).value_or(Buffer());
     for (const RangeExtent& item : run) {
       const std::uint64_t offset = std::min(item.extent.offset - first.offset, bytes.size());
       Buffer part = bytes.get_suffix(offset);
@@ -93,7 +93,13 @@ struct BatchRead {
 
   // `turn` is null for an urgent read.
   Task<Status> read_all_extents(const DiskTimeBudget& budget, DiskTimeBudget::Turn* turn) {
-    if (turn != nullptr && budget.is_contended() && (does_disk_seek || byte_count > kMaxRunSize))
+    const bool is_contended = turn != nullptr && budget.is_contended();
+    // The page cache of such a disk holds the read-ahead of the clients' streams.
+    if (turn != nullptr && byte_count >= kMinUncachedSize &&
+        (is_contended ||
+         context.files.get_layout().is_on_slow_tier(remainder.front().extent.segment)))
+      mode = ReadMode::kUncached;
+    if (is_contended && (does_disk_seek || byte_count > kMaxRunSize))
       co_await read_between_clients(*turn);
     const TimePoint start_time = context.runtime.get_time();
     TaskScope readers;
@@ -118,6 +124,7 @@ struct BatchRead {
   std::span<const RangeExtent> remainder;
   std::vector<std::vector<Block>>& blocks;
   const std::uint64_t byte_count = count_stored_bytes(remainder);
+  ReadMode mode = ReadMode::kCached;
   std::vector<TimePoint> completion_times;
   Status status;
 };

@@ -113,7 +113,8 @@ Task<Result<std::uint64_t>> ColdWriter::write_file(File& file, SegmentId segment
       if (end_offset < run_offset + get_run_size(context_)) continue;
       co_await pending_write.join_all();
       DODECA_CO_RETURN_IF_ERROR(write_status);
-      pending_write.spawn(write_run(file, std::exchange(run_offset, end_offset), std::exchange(run, {}), write_status));
+      pending_write.spawn(write_run(file, std::exchange(run_offset, end_offset),
+                                    std::exchange(run, {}), write_status));
     }
   }
   run.push_back(encode_cold_trailer(identity.disk_id, segment, end_offset, manifest));
