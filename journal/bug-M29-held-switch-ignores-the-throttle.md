@@ -1,4 +1,4 @@
-# M29: writes during a held switch are moved without the throttle (open)
+# M29: writes during a held switch are moved without the throttle
 
 **Found by** an independent model-run test of the operator's tools, in 2 of 2 runs.
 
@@ -21,7 +21,17 @@ so its remainder grew, and by reading, the debt of that remainder stopped the ot
 
 So the number of refreshes was not the cause of the stall. While writes exceed the throttle, the first refresh already enlarges the remainder and its burst. We did not keep this change.
 
-**Not tried.** Ending a refresh as soon as its backlog grows. That needs the source's byte count, and a read-back of the pieces of the interrupted page.
-Copying during the hold, without withdrawing the finished copy, would delay no switch. It needs the same read-back, and helps only while the writes stay below the throttle.
+**The fix.** `CopyRefresher` keeps the expiry, and ends the refreshes of a node as soon as they cannot converge. It needs no byte count of the source: it sums the
+incomplete writes before and after each pull. Write ids ascend with time, so one read-back from the first incomplete write covers all that a refresh has copied.
 
-**Test.** `HeldSwitchTest.WritesDuringTheHoldAreMovedWithinTheThrottle` is the expected failure.
+| Decision | Reason |
+|---|---|
+| All expired copies of a node refresh at once, and share one count of arrived and moved bytes | By reading: with 4 at a time, each converges while the waiting ones fall behind, which is the stall of the first attempt |
+| They end when the arrivals exceed half of the moved bytes plus an eighth of the backlog | The refreshes then last at most about twice the time of the backlog. One large upload does not end them |
+| That outcome holds for all running refreshes, and a wait for the throttle has a deadline | The first version lacked both, and failed `WritesAboveTheThrottleDoNotStallTheDrain`: the first remainders put the throttle in debt, and counted as progress |
+| A round ends at a deadline, not by cancellation | A cancelled write can reach the disk after the read-back |
+
+**What remains.** Writes above half of the throttle still cause the burst, a few seconds later than before. No schedule finishes a move within a throttle that the writes exceed.
+A copy that is reported for 5 s while only the leader holds its switch can miss the writes of those 5 s.
+
+**Tests.** `HeldSwitchTest` was the expected failure. `HeldDrainTest` covers 32 held copies with writes of a fifth of the throttle and of 6 times the throttle, and the read-back.
