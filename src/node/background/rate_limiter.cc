@@ -43,7 +43,8 @@ Task<bool> RateLimiter::acquire_bytes_before(std::uint64_t byte_count, TimePoint
   TaskScope acquisition;
   acquisition.spawn(notify_after(acquire_bytes(byte_count), finished));
   if (!acquisition.empty()) co_await finished.wait_until(runtime_, deadline);
-  co_return acquisition.empty();
+  const bool is_acquired = acquisition.empty();
+  co_return is_acquired;
 }
 
 std::optional<Duration> RateLimiter::reserve_bytes(std::uint64_t byte_count, Duration max_delay) {
