@@ -33,6 +33,7 @@ Task<> SegmentStore::prefetch_blocks(ShardId shard, BlobRows rows, TimePoint dea
     // Its buffer takes no memory while it waits for the disk.
     const TimePoint start_time = context_.runtime.get_time();
     const ReadTracker::PendingRead pending_read(context_.reads, start_time, kMaxBlockSize);
+    const DiskTimeBudget::ClientRead client_read(context_.get_time_budget(first.segment));
     if (!co_await context_.files.prefetch_range(first.segment, first.offset,
                                                 end_offset - first.offset, deadline)) {
       co_return;

@@ -83,7 +83,9 @@ Task<Result<CopyRefresher::Backlog>> CopyRefresher::measure_backlog(ShardId shar
       if (!backlog.first_id) backlog.first_id = id;
       const auto write = co_await store_.fetch_write(shard, id);
       DODECA_CO_RETURN_IF_ERROR(write);
-      if (*write) backlog.byte_count += get_piece_size((*write)->record.get_object_size());
+      if (!*write) continue;
+      for (const BlobReference& blob : (*write)->record.blobs)
+        backlog.byte_count += get_piece_size(blob.size);
     }
     if (ids->size() < kListPageSize) co_return backlog;
     cursor = ids->back();

@@ -13,7 +13,8 @@ constexpr std::size_t kMaxRangesPerBatch = 64;
 // Returns the first of `rows` and those that follow it without a gap, up to `max_row_count`.
 BlockRange take_range(const BlobReference& blob, std::span<const RowIndex>& rows,
                       RowIndex max_row_count, bool is_staged) {
-  BlockRange range{blob, rows.front(), 0, is_staged};
+  // The manifest would only lengthen the request to a decoder.
+  BlockRange range{{blob.id, blob.size, blob.layout}, rows.front(), 0, is_staged};
   while (range.row_count < std::min<std::size_t>(max_row_count, rows.size()) &&
          rows[range.row_count] == range.first_row + range.row_count) {
     ++range.row_count;
