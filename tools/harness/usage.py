@@ -64,6 +64,12 @@ def format_shares(counts: "Counter[str]") -> str:
     return ", ".join(f"{name} {count / total_count:.1%}" for name, count in counts.items())
 
 
+def read_network_counters() -> dict[str, int]:
+    """Returns the traffic of the loopback interface."""
+    fields = Path("/proc/net/dev").read_text().partition("lo:")[2].split()
+    return {"network_bytes": int(fields[0]), "network_packets": int(fields[1])}
+
+
 def measure_usage(cluster: LocalCluster) -> "Counter[str]":
     """Returns cumulative counters: CPU us and switches by role, DISK_COUNTERS and loopback traffic.
 
@@ -76,8 +82,7 @@ def measure_usage(cluster: LocalCluster) -> "Counter[str]":
             usage[process["role"]] += read_cpu_microseconds(process["pid"])
             usage[f"{process['role']}_switches"] += count_context_switches(process["pid"])
     usage.update(read_disk_counters(cluster.directory))
-    loopback_fields = Path("/proc/net/dev").read_text().partition("lo:")[2].split()
-    usage["network_bytes"], usage["network_packets"] = map(int, loopback_fields[:2])
+    usage.update(read_network_counters())
     return usage
 
 
