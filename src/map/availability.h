@@ -14,8 +14,8 @@ SlotSet get_synced_slots(const ClusterMap& map, GroupId group);
 // The slots whose owners are full, and that are available or would be without their backlog.
 SlotSet get_slots_on_full_disks(const ClusterMap& map, GroupId group);
 
-// Returns the slots whose owners count toward a write quorum once they are synced. It changes only
-// together with get_changed_epoch, and does not depend on failure detection.
+// Returns the slots whose owners count toward a write quorum once they are synced. It loses a slot
+// only together with a change of get_changed_epoch, and does not depend on failure detection.
 SlotSet get_counted_slots(const ClusterMap& map, GroupId group);
 
 // Returns the barrier owners of `group`, or the empty set if no barrier affects it.

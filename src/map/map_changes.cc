@@ -1,7 +1,9 @@
 #include "map/map_changes.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "common/check.h"
 #include "map/availability.h"
 #include "map/id_ranges.h"
 #include "map/slot_holders.h"
@@ -66,6 +68,27 @@ void drop_retained_holder(ClusterMap& map, NodeId node) {
 void set_lease(ClusterMap& map, NodeId node, std::optional<Lease> lease) {
   map.get_node(node).lease = std::move(lease);
   map.get_node(node).fence_epoch = map.epoch;
+}
+
+void relax_lease(ClusterMap& map, NodeId node, std::optional<Lease> lease) {
+  if (map.header.feature_version < kFeatureVersion4) return set_lease(map, node, std::move(lease));
+  DODECA_CHECK(map.get_node(node).lease);
+  map.get_node(node).lease = std::move(lease);
+}
+
+Epoch get_node_version(const NodeInfo& node) {
+  return std::max(node.fence_epoch, node.lease ? node.lease->epoch : 0);
+}
+
+void complete_barrier(ClusterMap& map) {
+  if (map.header.feature_version < kFeatureVersion4 || !map.barrier)
+    return set_barrier(map, std::nullopt);
+  const Barrier barrier = *std::exchange(map.barrier, std::nullopt);
+  for (const GroupId group : get_group_ids(map)) {
+    const SlotSet barrier_slots = barrier.slots_by_group.at(to_integer(group));
+    if (!barrier_slots.empty() && barrier_slots != get_counted_slots(map, group))
+      map.get_group(group).min_changed_epoch = map.epoch;
+  }
 }
 
 void set_barrier(ClusterMap& map, std::optional<Barrier> barrier) {

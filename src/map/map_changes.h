@@ -1,7 +1,7 @@
 #pragma once
 
 // The changes of a map that concern get_changed_epoch. They keep it from decreasing, and advance it
-// whenever the owners or the counted slots of a group change. `map.epoch` is the epoch being built.
+// whenever a group's owners change or one stops counting. `map.epoch` is the epoch being built.
 
 #include "map/cluster_map.h"
 
@@ -18,6 +18,14 @@ void drop_retained_holder(ClusterMap& map, NodeId node);
 
 // Sets, changes or removes the lease of `node`.
 void set_lease(ClusterMap& map, NodeId node, std::optional<Lease> lease);
+// Like set_lease, for a change after which no fewer owners count: a grant, an extension or an end.
+// From kFeatureVersion4, it fences nothing. A write under an older map only counts too few owners.
+void relax_lease(ClusterMap& map, NodeId node, std::optional<Lease> lease);
+// Returns a number that every start of `node` and every change of its lease changes.
+Epoch get_node_version(const NodeInfo& node);
+// Removes the barrier of leases that are granted. From kFeatureVersion4, it fences only the groups
+// in which further owners count, because their writes may be waiting for those.
+void complete_barrier(ClusterMap& map);
 // Sets, replaces or removes the barrier. Call it after set_lease, so that the delta holds only the
 // groups that no fence_epoch covers.
 void set_barrier(ClusterMap& map, std::optional<Barrier> barrier);

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "map/availability.h"
 #include "map/id_ranges.h"
+#include "map/map_changes.h"
 
 namespace dodeca {
 namespace {
@@ -37,10 +38,10 @@ NodeSet RebuildScheduler::append_timer_commands(std::vector<Command>& commands) 
     // A node that is up in the map may have been stopped just before the expiry.
     if (has_passed(deadlines.lease_expiry) && (is_out || detector_.find_recent_heartbeat(id))) {
       log_info("the lease of node={} has expired", node.name);
-      commands.emplace_back(command::ExpireLease{{id, node.fence_epoch}});
+      commands.emplace_back(command::ExpireLease{{id, get_node_version(node)}});
     } else if (has_passed(deadlines.mark_out)) {
       log_warning("marking node={} out; its slots will be rebuilt", node.name);
-      commands.emplace_back(command::MarkOut{{id, node.fence_epoch}});
+      commands.emplace_back(command::MarkOut{{id, get_node_version(node)}});
     } else if (has_passed(is_out ? deadlines.out_rebuild : deadlines.urgent_rebuild) &&
                context_.role_index.get_roles(id).slot_count > 0) {
       lost_nodes.insert(id);
@@ -113,7 +114,7 @@ void RebuildScheduler::append_commands(std::vector<Command>& commands) {
     if (must_wait || !started_groups.insert(shard.group).second) continue;
     ++new_count;
     commands.emplace_back(command::RebuildSlot{{shard, map.get_slot(shard).ownership_epoch},
-                                               {source, map.get_node(source).fence_epoch},
+                                               {source, get_node_version(map.get_node(source))},
                                                destination,
                                                find_stalled_slots(shard.group)});
   }

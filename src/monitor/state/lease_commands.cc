@@ -25,14 +25,14 @@ void start_lease_term(CommandContext context, NodeId node, Duration duration) {
   lease.epoch = context.map.epoch;
   lease.duration = duration;
   lease.expiry_time = context.time + duration;
-  set_lease(context.map, node, std::move(lease));
+  relax_lease(context.map, node, std::move(lease));
 }
 
 void grant_pending_leases(CommandContext context) {
   for (const NodeId node : get_pending_nodes(context.map)) {
     start_lease_term(context, node, context.map.get_node(node).lease->duration);
   }
-  set_barrier(context.map, std::nullopt);
+  complete_barrier(context.map);
 }
 
 void withdraw_pending_leases(ClusterMap& map) {
@@ -62,7 +62,10 @@ void end_lease(ClusterMap& map, NodeId node) {
   if (!lease) return;
   if (lease->state == LeaseState::kPending) {
     withdraw_pending_leases(map);
+  } else if (has_caught_up(map.get_node(node))) {
+    relax_lease(map, node, std::nullopt);
   } else {
+    // A monitor recovery infers the grace period of the node from this fence.
     set_lease(map, node, std::nullopt);
   }
 }

@@ -158,7 +158,7 @@ Status check_process(const ClusterMap& map, const NodeProcess& process) {
 
 Status check_version(const ClusterMap& map, const NodeVersion& version) {
   DODECA_RETURN_IF_ERROR(check_node(map, version.node));
-  if (map.get_node(version.node).fence_epoch == version.fence_epoch) return {};
+  if (get_node_version(map.get_node(version.node)) == version.fence_epoch) return {};
   return make_error(ErrorCode::kStaleEpoch, "node={} has changed since fence_epoch={}",
                     map.get_node(version.node).name, version.fence_epoch);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "map/map_changes.h"
 #include "support/random.h"
 #include "unit/monitor/test_states.h"
 
@@ -50,7 +51,9 @@ class CommandGenerator {
   ShardId draw_switching_shard() {
     return draw_shard([](const SlotAssignment& slot) { return slot.previous_holder != kNoNode; });
   }
-  NodeVersion get_version(NodeId node) const { return {node, map_.get_node(node).fence_epoch}; }
+  NodeVersion get_version(NodeId node) const {
+    return {node, get_node_version(map_.get_node(node))};
+  }
 
   Command draw_node_command() {
     switch (random_.draw_below(16)) {

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "map/availability.h"
+#include "map/map_changes.h"
 #include "map/upgrade_state.h"
 #include "monitor/services/topology_service.h"
 #include "monitor/state/map_timers.h"
@@ -137,6 +138,16 @@ TEST_F(CommandsTest, TrafficAccumulatesAcrossRestartsWithoutAnEpoch) {
   EXPECT_EQ(state_.traffic.catch_up_bytes, 125);
 }
 
+TEST_F(CommandsTest, LeaseOfAHealthyNodeFencesOnlyWhenItBecomesPending) {
+  apply_command(make_lease_request(0));
+  const Epoch pending_epoch = map_.epoch;
+  apply_command(make_outcome(BarrierOutcome::kGrant));
+  apply_command(command::ExtendLeases{{kSource}, 2h});
+  apply_command(command::ReleaseLeases{{kSource}});
+  EXPECT_EQ(map_.epoch, pending_epoch + 3);
+  EXPECT_EQ(get_changed_epoch(map_, kShard.group), pending_epoch);
+}
+
 TEST_F(CommandsTest, OnlyBarrierOwnersCountUntilTheGrant) {
   set_liveness(1, false);
   apply_command(make_lease_request(0));
@@ -146,6 +157,7 @@ TEST_F(CommandsTest, OnlyBarrierOwnersCountUntilTheGrant) {
   EXPECT_EQ(get_counted_slots(map_, kShard.group).size(), 10);
   apply_command(make_outcome(BarrierOutcome::kGrant));
   EXPECT_EQ(get_counted_slots(map_, kShard.group).size(), 11);
+  EXPECT_EQ(get_changed_epoch(map_, kShard.group), map_.epoch);
   grant_lease(1);
   expect_rejection(make_lease_request(2), ErrorCode::kUnsafe);
 }
@@ -193,7 +205,7 @@ TEST_F(CommandsTest, UpgradeRecordsAReturnForEachLeaseThatMayBeFromVersion2) {
 TEST_F(CommandsTest, ExtensionInvalidatesAnExpiryInFlight) {
   grant_lease(0);
   set_liveness(0, false);
-  const NodeVersion version{kSource, map_.nodes[0].fence_epoch};
+  const NodeVersion version{kSource, get_node_version(map_.nodes[0])};
   apply_command(command::ExtendLeases{{kSource}, 2h});
   expect_rejection(command::MarkOut{version}, ErrorCode::kStaleEpoch);
   expect_rejection(command::ExpireLease{version}, ErrorCode::kStaleEpoch);

@@ -34,7 +34,12 @@ void check_map(const ClusterMap& map) {
 
 void check_fences(const ClusterMap& previous, const ClusterMap& next) {
   for (const GroupId group : get_group_ids(next)) {
-    bool must_advance = get_counted_slots(previous, group) != get_counted_slots(next, group);
+    const SlotSet previous_slots = get_counted_slots(previous, group);
+    const SlotSet next_slots = get_counted_slots(next, group);
+    // Outside of a barrier, an owner may begin to count without a fence.
+    bool must_advance = get_barrier_slots(previous, group).empty()
+                            ? !(previous_slots - next_slots).empty()
+                            : previous_slots != next_slots;
     for (SlotIndex index = 0; index < kSlotCount; ++index) {
       const SlotAssignment& slot = next.get_slot({group, index});
       must_advance |= slot.owner != previous.get_slot({group, index}).owner ||

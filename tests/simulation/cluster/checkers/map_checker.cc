@@ -146,7 +146,19 @@ void MapChecker::observe_failures(NodeId id, const ClusterMap& previous, const C
 
 void MapChecker::check_fence(GroupId id, const ClusterMap& previous, const ClusterMap& next) {
   if (get_changed_epoch(next, id) > get_changed_epoch(previous, id)) return;
-  if (get_barrier_slots(previous, id) != get_barrier_slots(next, id)) {
+  const SlotSet barrier_slots = get_barrier_slots(next, id);
+  // Only the end of its granted lease lets an owner count without a fence.
+  SlotSet added_slots = get_counted_slots(next, id) - get_counted_slots(previous, id);
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    const std::optional<Lease>& lease =
+        previous.get_node(previous.get_slot({id, slot}).owner).lease;
+    if (lease && lease->state == LeaseState::kGranted) added_slots.erase(slot);
+  }
+  if (!(get_counted_slots(previous, id) - get_counted_slots(next, id)).empty()) {
+    report_.add_violation("epoch={} counts fewer owners of group={} without a fence", next.epoch,
+                          to_integer(id));
+  } else if (barrier_slots.empty() ? !added_slots.empty()
+                                   : get_barrier_slots(previous, id) != barrier_slots) {
     report_.add_violation("epoch={} changes the barrier owners of group={} without a fence",
                           next.epoch, to_integer(id));
   } else if (!get_barrier_slots(next, id).empty() && next.barrier->epoch == next.epoch) {
