@@ -4,6 +4,7 @@
 #include "common/units.h"
 #include "map/key_description.h"
 #include "record/index_name.h"
+#include "record/tail_key.h"
 
 namespace dodeca {
 namespace {
@@ -37,6 +38,42 @@ void add_pieces(Report& report, const ObjectLocation& location) {
   report.add_table({"SLOT", "KIND", "NODE", "RACK", "PIECE", "NOTE"}, std::move(rows));
 }
 
+std::ptrdiff_t count_verified_pieces(const ObjectLocation& location) {
+  return std::ranges::count(location.pieces, true, &PieceLocation::has_verified_piece);
+}
+
+Result<std::vector<ObjectLocation>> locate_tails(AdminClient& client, const WriteRecord& record,
+                                                 TimePoint deadline) {
+  std::vector<ObjectLocation> tails;
+  while (record.has_tails() && tails.size() < record.blobs.front().manifest->tails.size()) {
+    Result<ObjectLocation> tail = client.run_task(
+        locate_object(client.get_connection(),
+                      make_tail_key(record.key, record.blobs.front(), tails.size()), deadline));
+    DODECA_RETURN_IF_ERROR(tail);
+    if (tail->record && tail->record->version->is_tombstone) {
+      tail->record.reset();
+      tail->pieces = {};
+    }
+    tails.push_back(std::move(*tail));
+  }
+  return tails;
+}
+
+void add_tails(Report& report, const std::vector<ObjectLocation>& tails) {
+  report.json["tails"] = Json::array();
+  if (tails.empty()) return;
+  TableRows rows;
+  for (const ObjectLocation& tail : tails) {
+    const std::uint64_t size = tail.record ? tail.record->get_object_size() : 0;
+    report.json["tails"].push_back({{"placement_group", tail.group},
+                                    {"size_bytes", size},
+                                    {"verified_piece_count", count_verified_pieces(tail)}});
+    rows.push_back({std::to_string(rows.size()), std::to_string(to_integer(tail.group)),
+                    format_size(size), std::to_string(count_verified_pieces(tail))});
+  }
+  report.add_table({"TAIL", "GROUP", "SIZE", "VERIFIED PIECES"}, std::move(rows));
+}
+
 Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
   const Result<MapPointer> map = client.fetch_map();
   DODECA_RETURN_IF_ERROR(map);
@@ -54,8 +91,12 @@ Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
 
   const std::optional<WriteRecord>& record = location->record;
   const bool exists = record && !record->version->is_tombstone;
-  const auto verified_count =
-      std::ranges::count(location->pieces, true, &PieceLocation::has_verified_piece);
+  const Result<std::vector<ObjectLocation>> tails =
+      locate_tails(client, exists ? *record : WriteRecord(), deadline);
+  DODECA_RETURN_IF_ERROR(tails);
+  auto verified_count = count_verified_pieces(*location);
+  for (const ObjectLocation& tail : *tails)
+    verified_count = std::min(verified_count, count_verified_pieces(tail));
   Report report{.json = {{"epoch", location->map->epoch},
                          {"bucket", bucket},
                          {"key", key},
@@ -83,10 +124,13 @@ Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
                                 : "No owner that answered has a version of it.");
   }
   add_pieces(report, *location);
+  add_tails(report, *tails);
   return report;
 }
 
 Json make_key_json(const ClusterMap& map, const ObjectKey& key) {
+  if (const std::optional<TailId> tail = parse_tail_key(key))
+    return make_key_json(map, tail->head_key);
   Json json = {{"bucket", find_bucket_name(map, key.bucket)}, {"key", key.name}};
   if (key.kind != KeyKind::kObject) json["upload_id"] = format_upload_id(key.upload_id);
   if (key.kind == KeyKind::kPart) json["part_number"] = key.part_number;

@@ -1,6 +1,7 @@
 #include "cluster/fixity_collector.h"
 
 #include "codec/erasure_code.h"
+#include "record/tail_key.h"
 
 namespace dodeca {
 namespace {
@@ -24,7 +25,7 @@ int ObjectFixity::count_verified_pieces() const {
     missing_slots = (missing_slots - slots) | (slots - missing_slots);
     max_missing_count = std::max(max_missing_count, missing_slots.size());
   }
-  return verified_slots.size() - max_missing_count;
+  return std::min(verified_slots.size() - max_missing_count, tail_piece_count);
 }
 
 void FixityCollector::add_page(ShardId shard, const std::vector<AuditedRecord>& records,
@@ -33,8 +34,13 @@ void FixityCollector::add_page(ShardId shard, const std::vector<AuditedRecord>& 
     const WriteRecord& record = audited.record;
     if (!record.version) continue;
     ObjectFixity& object = groups_[shard.group].objects[record.key];
-    if (record.version->tag > object.version.tag)
+    if (record.version->tag > object.version.tag) {
       object = {record.key, *record.version, record.get_object_size()};
+      for (std::size_t index = 0;
+           record.has_tails() && index < record.blobs.front().manifest->tails.size(); ++index) {
+        object.tail_keys.push_back(make_tail_key(record.key, record.blobs.front(), index));
+      }
+    }
     if (record.version->tag != object.version.tag || !has_verified_blocks(audited)) continue;
     if (audited.missing_row_ranges) {
       for (const auto& [first_row, end_row] : *audited.missing_row_ranges) {
@@ -53,9 +59,28 @@ void FixityCollector::finish_shard(ShardId shard, bool has_failed) {
   if (++group.finished_count < kSlotCount) return;
   if (kSlotCount - group.failed_count < kReadQuorum) ++incomplete_group_count_;
   for (const auto& [key, object] : group.objects) {
-    if (!object.version.is_tombstone) handle_object_(object);
+    if (object.version.is_tombstone) continue;
+    if (key.bucket == kTailBucket) {
+      tails_[key] = {object.count_verified_pieces(), object.verification_time};
+    } else if (!object.tail_keys.empty()) {
+      heads_.push_back(object);
+    } else {
+      handle_object_(object);
+    }
   }
   groups_.erase(shard.group);
+}
+
+void FixityCollector::finish_heads() {
+  for (ObjectFixity& head : std::exchange(heads_, {})) {
+    for (const ObjectKey& key : head.tail_keys) {
+      const auto [piece_count, time] =
+          tails_.try_emplace(key, 0, head.verification_time).first->second;
+      head.tail_piece_count = std::min(head.tail_piece_count, piece_count);
+      head.verification_time = std::min(head.verification_time, time);
+    }
+    handle_object_(head);
+  }
 }
 
 }  // namespace dodeca

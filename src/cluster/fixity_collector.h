@@ -18,6 +18,8 @@ struct ObjectFixity {
   // By row, the verified_slots that lack either that row or the one before, but not both.
   std::map<std::uint64_t, SlotSet> damage_boundaries;
   WallTime verification_time = WallTime::max();  // The earliest among verified_slots.
+  int tail_piece_count = kSlotCount;             // The lowest result among its tails.
+  std::vector<ObjectKey> tail_keys;
 };
 
 // Merges the pages of an audit. It holds only the groups that are being audited.
@@ -29,6 +31,8 @@ class FixityCollector {
 
   void add_page(ShardId shard, const std::vector<AuditedRecord>& records, WallTime time);
   void finish_shard(ShardId shard, bool has_failed);
+  // Follows the last shard. An object with tails has to wait for the groups of those.
+  void finish_heads();
   // Returns the number of groups in which so many shards have failed that objects may be missing.
   std::uint64_t get_incomplete_group_count() const { return incomplete_group_count_; }
 
@@ -41,6 +45,8 @@ class FixityCollector {
 
   std::function<void(const ObjectFixity&)> handle_object_;
   std::map<GroupId, Group> groups_;
+  std::vector<ObjectFixity> heads_;
+  std::map<ObjectKey, std::pair<int, WallTime>> tails_;  // The verified pieces, and their time.
   std::uint64_t incomplete_group_count_ = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "cluster/inspection.h"
 
+#include "cluster/anchor_check.h"
 #include "cluster/backoff.h"
 #include "cluster/loss_check.h"
 
@@ -120,6 +121,8 @@ class ClusterAudit {
       scope.spawn(run_worker());
     }
     co_await scope.join_all();
+    if (options_.fixity != nullptr) options_.fixity->finish_heads();
+    co_await attribute_lost_tails();
     report_.map = connection_.get_map();
     co_return std::move(report_);
   }
@@ -138,6 +141,20 @@ class ClusterAudit {
       if (options_.fixity != nullptr) options_.fixity->finish_shard(shard, !is_finished);
       if (++findings_[shard.group].finished_count == kSlotCount)
         co_await find_lost_keys(shard.group);
+    }
+  }
+
+  // A lost tail is a loss of its head, unless that has been deleted or replaced.
+  Task<> attribute_lost_tails() {
+    for (const ObjectKey& key : std::exchange(report_.lost_keys, {})) {
+      const std::optional<TailId> tail = parse_tail_key(key);
+      if (!tail) {
+        report_.lost_keys.insert(key);
+      } else if (tail->index) {
+        const GroupRoute route = make_route(connection_, tail->head_key);
+        if (co_await check_anchor_in_use(connection_, route, *tail, kReadQuorum) != false)
+          report_.lost_keys.insert(tail->head_key);
+      }
     }
   }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "record/tail_key.h"
+
 namespace dodeca {
 
 Epoch get_forgotten_deletion_epoch(const ClusterMap& map) {
@@ -12,7 +14,7 @@ Epoch get_forgotten_deletion_epoch(const ClusterMap& map) {
 }
 
 std::set<BucketId> list_existing_buckets(const ClusterMap& map) {
-  std::set<BucketId> buckets;
+  std::set<BucketId> buckets{kTailBucket};
   for (const auto& [name, bucket] : map.buckets) buckets.insert(bucket.id);
   return buckets;
 }

@@ -1,10 +1,15 @@
 #include "map/key_description.h"
 
 #include "record/index_name.h"
+#include "record/tail_key.h"
 
 namespace dodeca {
 
 std::string describe_key(const ClusterMap& map, const ObjectKey& key) {
+  if (const std::optional<TailId> tail = parse_tail_key(key)) {
+    return fmt::format("{} of {}", tail->index ? fmt::format("tail {}", *tail->index) : "the pin",
+                       describe_key(map, tail->head_key));
+  }
   std::string text = find_bucket_name(map, key.bucket) + "/" + key.name;
   if (key.kind == KeyKind::kObject) return text;
   if (key.is_register()) return "a register of " + text;

@@ -1,8 +1,10 @@
 #include "node/storage_node.h"
 
 #include "common/log.h"
+#include "node/background/reencoder.h"
 #include "node/background/scrubber.h"
 #include "node/background/stage_collector.h"
+#include "node/background/tail_collector.h"
 #include "node/copies/copy_service.h"
 #include "node/disk_ownership.h"
 #include "node/feature_upgrade.h"
@@ -100,6 +102,8 @@ class StorageNodeImplementation : public StorageNode {
   Task<Status> stop() override {
     write_prober_.stop_probes();
     stage_collector_.stop_collection();
+    tail_collector_.stop_collection();
+    reencoder_.stop_reencoding();
     co_await session_.announce_stop();
     table_.close_table();
     table_.cancel_tasks();
@@ -173,6 +177,8 @@ class StorageNodeImplementation : public StorageNode {
   PieceSource piece_source_;
   DigestCollector digest_collector_;
   RecordService record_service_;
+  TailCollector tail_collector_{service_context_};
+  Reencoder reencoder_{connection_, *store_, table_};
   Scrubber scrubber_;
   WriteProber write_prober_;
   DelayMeter delay_meter_;

@@ -9,6 +9,7 @@
 #include "object/multipart/decided_completion.h"
 #include "object/multipart/part_listing.h"
 #include "object/read/streaming_reader.h"
+#include "object/tails/tail_reader.h"
 #include "object/write/ordered_write.h"
 #include "object/write/revision.h"
 #include "object/write/two_round_write.h"
@@ -71,6 +72,8 @@ class QuorumClient final : public ObjectClient {
       DODECA_CO_RETURN_IF_ERROR(
           co_await wait_for_deletion_outcome(context_.connection, key.bucket));
     }
+    if (result->record.has_tails() && result->interval.begin < result->interval.end)
+      co_return co_await TailReader::open(context_, std::move(*result));
     co_return std::make_unique<StreamingReader>(context_, std::move(*result));
   }
 

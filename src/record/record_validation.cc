@@ -2,17 +2,26 @@
 
 #include "codec/layout.h"
 #include "record/index_name.h"
+#include "record/tail_key.h"
 
 namespace dodeca {
 namespace {
 
+bool is_valid_head(const WriteRecord& record) {
+  const std::vector<TailReference>& tails = record.blobs.front().manifest->tails;
+  return record.blobs.size() == 1 && record.key.bucket != kTailBucket && !tails.empty() &&
+         tails.size() <= kMaxTailCount && std::ranges::all_of(tails, [](const TailReference& tail) {
+           return tail.size > 0 && tail.size <= kMaxPartNumber * kMaxBlobSize;
+         });
+}
+
 const char* find_unsupported_field(const WriteRecord& record) {
   for (const BlobReference& blob : record.blobs) {
     if (!is_known_layout(blob.layout)) return "blob.layout";
-    if (!blob.manifest.is_default()) return "blob.manifest";
+    if (!blob.manifest.is_default() && !is_valid_head(record)) return "blob.manifest";
   }
   if (!record.version) return nullptr;
-  if (record.version->kind > WriteKind::kWithdrawal) return "version.kind";
+  if (record.version->kind > WriteKind::kReencoding) return "version.kind";
   const VersionExtension& extension = *record.version->extension;
   if (extension.encryption != Encryption()) return "version.extension.encryption";
   if (extension.replication_state != ReplicationState::kNone)

@@ -32,7 +32,8 @@ bool is_small_range_of_other_slots(const BlobReference& blob, ByteInterval inter
 // Returns the rows that hold the start of `range`, within one blob of `record`.
 std::optional<FirstRows> find_first_rows(const WriteRecord& record, const ReadRequest& request) {
   ByteInterval interval = resolve_range(request.range, record.get_object_size());
-  if (interval.begin == interval.end || request.max_row_count == 0) return std::nullopt;
+  if (interval.begin == interval.end || request.max_row_count == 0 || record.has_tails())
+    return std::nullopt;
   for (const BlobReference& blob : record.blobs) {
     if (interval.begin < blob.size) {
       if (!is_known_layout(blob.layout)) break;  // The reader refuses the record.

@@ -34,7 +34,8 @@ std::optional<Candidate> find_cached_bytes(ObjectCache& cache,
                                            ByteRange range) {
   if (!record) return std::nullopt;
   const ByteInterval interval = resolve_range(range, record->get_object_size());
-  if (interval.begin == interval.end) return Candidate{std::move(record), {.interval = interval}};
+  if (interval.begin == interval.end || record->has_tails())
+    return Candidate{std::move(record), {.interval = interval}};
   const BlobExtent extent = find_first_extent(*record, interval, get_first_row_count(range));
   std::optional<BufferChain> bytes = cache.find_bytes(extent.blob.id, extent.interval);
   if (!bytes) return std::nullopt;

@@ -56,9 +56,9 @@ EntryProgress KeyPaxos::find_progress() const {
   const Tag& tag = write->version->tag;
   if (latest_ && latest_->version->tag >= tag) return EntryProgress::kCovered;
   // The write was to cancel one that has become visible after all.
-  if (const WriteRecord* object = find_object(); object != nullptr &&
-                                                 has_same_content(object->version->tag, tag) &&
-                                                 object->blobs != write->blobs) {
+  if (const WriteRecord* object = find_object();
+      object != nullptr && has_same_content(object->version->tag, tag) &&
+      object->blobs != write->blobs && write->version->kind != WriteKind::kReencoding) {
     return EntryProgress::kVoid;
   }
   // The checkpoint has copied any commit of it to all owners, or else removed its pieces.

@@ -52,8 +52,12 @@ Task<Result<bool>> drop_absent_write(Proposer& proposer) {
 // Makes a staged copy of `write` the last write, as revision `counter` of `tag`.
 Task<Status> stage_copy(Proposer& proposer, WriteRecord write, Tag tag, std::uint64_t counter) {
   KeyPaxos& paxos = proposer.paxos;
+  // A copy that repeats a re-encoding differs from the object in its blobs, and yet is not void.
+  const bool repeats_reencoding =
+      write.version->kind == WriteKind::kReencoding && write.version->tag == tag;
   WriteRecord copy = make_write_copy(std::move(write), proposer.draw_record_id(),
                                      proposer.record.begin_epoch, std::move(tag), counter);
+  if (repeats_reencoding) copy.version->kind = WriteKind::kReencoding;
   DODECA_CO_RETURN_IF_ERROR(
       co_await proposer.registers.run_round([&](const GroupRoute& route, bool) {
         return stage_record(proposer.connection, route, copy);

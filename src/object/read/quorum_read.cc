@@ -42,7 +42,7 @@ Task<Result<ReadResult>> ReadAttempt::run(SlotSet initial_slots) {
       DODECA_CO_RETURN_IF_ERROR(status);
     }
     result.interval = resolve_range(parameters_.range, record->get_object_size());
-    const bool has_bytes = result.interval.begin < result.interval.end;
+    const bool has_bytes = result.interval.begin < result.interval.end && !record->has_tails();
     if (has_bytes || resolver_.needs_piece_check()) {
       Result<BufferChain> bytes = co_await blob_reader_.fetch_first_bytes(
           *record, has_bytes ? result.interval : ByteInterval{0, 1}, resolver_.needs_piece_check(),

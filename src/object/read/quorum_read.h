@@ -8,7 +8,7 @@ namespace dodeca {
 struct ReadResult {
   WriteRecord record;
   ByteInterval interval;           // The requested range, clipped to the object.
-  BufferChain first_bytes;         // A prefix of `interval`, which is empty only if that is.
+  BufferChain first_bytes;         // A prefix of `interval`, empty only if that is or with tails.
   BlockReservation reservation;    // Covers `first_bytes`.
   std::uint64_t prefetch_end = 0;  // See BlobReader.
 };

@@ -14,13 +14,14 @@ Task<Result<ObjectAttributes>> write_revision(ReadContext& context, PendingWrite
     // A link to the blobs of a superseded version would make the owners decode them again.
     Result<ReadResult> latest = co_await read_latest_version(context, base.key, kEmptyRange);
     if (!has_error_code(latest, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(latest);
-    // The cancellation of a write copies its base to another tag.
-    if (!latest || latest->record.blobs != base.blobs ||
+    // The cancellation of a write copies its base to another tag, and a re-encoding to tails.
+    if (!latest || (latest->record.blobs != base.blobs && !latest->record.has_tails()) ||
         latest->record.version->attributes.etag != base.version->attributes.etag) {
       // The revision directly precedes the write that has superseded `base`.
       break;
     }
-    if (!status && has_same_content(latest->record.version->tag, base.version->tag)) {
+    if (!status && latest->record.blobs == base.blobs &&
+        has_same_content(latest->record.version->tag, base.version->tag)) {
       co_return make_error(ErrorCode::kUnavailable, "cannot revise the object: {}",
                            status.error().message);
     }

@@ -22,7 +22,8 @@ std::string_view find_tag_set(const ObjectAttributes& attributes) {
 
 Task<Status> RevisionCommand::check_precondition(Proposer& proposer) {
   const WriteRecord* object = proposer.paxos.find_object();
-  if (object == nullptr || !has_same_content(object->version->tag, base_))
+  if (object == nullptr || !has_same_content(object->version->tag, base_) ||
+      object->blobs != proposer.record.blobs)
     co_return make_error(ErrorCode::kNotFound, "the base of the revision is superseded");
   if (kind_ == RevisionKind::kTags && object->is_saved &&
       has_later_tag_revision(object->version->tag, base_)) {

@@ -1,5 +1,6 @@
 #include "s3/operations/copy/copy_operations.h"
 
+#include "object/tails/linked_copy.h"
 #include "s3/abandonment/keep_alive.h"
 #include "s3/authorization/authorizer.h"
 #include "s3/checksum/checksum_headers.h"
@@ -15,6 +16,8 @@ namespace {
 
 // MD5 takes about 0.4 ms for this size, during which the other requests of the thread wait.
 constexpr std::size_t kMaxHashedSizePerTurn = 256 << 10;
+// Each read of a linked copy takes one more round trip, and a smaller object is copied quickly.
+constexpr std::uint64_t kMinLinkedSize = 32 << 20;
 
 // Returns whether the directive is REPLACE.
 S3Result<bool> parse_directive(const S3Request& request, std::string_view name) {
@@ -59,8 +62,16 @@ S3Status validate_self_copy(const S3Request& request, const Resource& source) {
   return {};
 }
 
+S3Status validate_copied_size(const ObjectReader& reader) {
+  const auto [begin, end] = reader.get_interval();
+  if (end - begin <= kMaxObjectSize) return {};
+  return make_s3_error(kInvalidRequest, "copy source size={} exceeds max_size={}", end - begin,
+                       kMaxObjectSize);
+}
+
 // The source is open before this wait, so that a delayed copy cannot read a later version.
 Task<S3Status> reserve_copy_buffers(OperationContext& context, ObjectReader& reader) {
+  DODECA_CO_RETURN_IF_ERROR(validate_copied_size(reader));
   const auto [begin, end] = reader.get_interval();
   const std::uint64_t size =
       std::min(end - begin, kMaxReaderBufferSize) + get_upload_window_size(end - begin);
@@ -122,10 +133,6 @@ Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext&
                       record.get_object_size()),
         {{"RangeRequested", *request.find_header("x-amz-copy-source-range")},
          {"ActualObjectSize", record.get_object_size()}});
-  }
-  if (end - begin > kMaxObjectSize) {
-    co_return make_s3_error(kInvalidRequest, "copy source size={} exceeds max_size={}", end - begin,
-                            kMaxObjectSize);
   }
   co_return std::move(*reader);
 }
@@ -203,6 +210,38 @@ OperationTask store_copy(OperationContext& context, ObjectReader& reader, Object
   co_return make_copy_response(attributes, is_part);
 }
 
+// Another checksum than the source's needs the bytes.
+bool can_link_source(OperationContext& context, const WriteRecord& source,
+                     const ChecksumAlgorithm* algorithm) {
+  return source.get_object_size() >= kMinLinkedSize &&
+         context.backend.get_map()->header.feature_version >= kFeatureVersion4 &&
+         algorithm ==
+             find_checksum(source.version->attributes.metadata).value_or(Checksum()).algorithm;
+}
+
+// The copy has the ETag and the checksum of its source.
+OperationTask link_copy(OperationContext& context, ObjectReader& reader, Metadata metadata,
+                        const ChecksumAlgorithm* algorithm) {
+  const WriteRecord& source = reader.get_record();
+  ObjectAttributes attributes{source.version->attributes.etag, context.runtime.get_wall_time(),
+                              metadata};
+  if (const auto checksum = find_checksum(source.version->attributes.metadata))
+    store_checksum(*checksum, attributes.metadata);
+  WriteConditions conditions(context);
+  LinkedCopy copy{context.get_object_key(), std::move(attributes), conditions.make_condition(),
+                  &context.requester};
+  const Result<Version> version = co_await write_linked_copy(
+      context.runtime, context.get_object_client(), source, std::move(copy));
+  if (version) co_return make_copy_response(version->attributes, /*is_part=*/false);
+  if (version.error().code != ErrorCode::kFailedPrecondition)
+    co_return conditions.convert_error(version.error());
+  // The source has been replaced, and only its reader still keeps the bytes.
+  if (!validate_copied_size(reader))
+    co_return conditions.convert_error({ErrorCode::kUnavailable, version.error().message});
+  co_return co_await store_copy(context, reader, context.get_object_key(), std::move(metadata),
+                                algorithm);
+}
+
 }  // namespace
 
 OperationTask copy_object(OperationContext& context) {
@@ -224,6 +263,10 @@ OperationTask copy_object(OperationContext& context) {
     // A revision directly follows its base, so the conditions apply to that.
     DODECA_CO_RETURN_IF_ERROR(conditions.evaluate(&(*reader)->get_record().version->attributes));
     co_return co_await run_with_keep_alive(context, revise_metadata(context, **reader, *algorithm));
+  }
+  if (can_link_source(context, (*reader)->get_record(), *algorithm)) {
+    co_return co_await run_with_keep_alive(
+        context, link_copy(context, **reader, std::move(*metadata), *algorithm));
   }
   co_return co_await run_with_keep_alive(
       context,

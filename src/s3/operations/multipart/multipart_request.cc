@@ -6,6 +6,20 @@
 namespace dodeca::s3 {
 namespace {
 
+ByteRange find_part_of_head(const WriteRecord& record, std::size_t index) {
+  if (!record.version->attributes.upload_id) return {0, record.get_object_size()};
+  std::uint64_t offset = 0;
+  for (const PartRun& run : record.blobs.front().manifest->part_runs) {
+    if (index < run.part_count) return {offset + index * run.part_size, run.part_size};
+    offset += run.part_count * run.part_size;
+    index -= run.part_count;
+  }
+  return {.length = 0};
+}
+
+}  // namespace
+namespace {
+
 S3Failure make_missing_upload_error(const S3Request& request) {
   const std::string_view upload_id = request.find_parameter("uploadId").value_or("");
   return add_elements(
@@ -79,6 +93,7 @@ S3Result<ByteRange> find_part_range(const WriteRecord& record, std::uint32_t par
   }
   // Each part is one blob, except for an empty last one.
   const std::size_t index = part_number - 1;
+  if (record.has_tails()) return find_part_of_head(record, index);
   if (index >= record.blobs.size()) return ByteRange{.length = 0};
   std::uint64_t offset = 0;
   for (const BlobReference& blob : std::span(record.blobs).first(index)) offset += blob.size;

@@ -2,7 +2,9 @@
 
 #include "map/admission.h"
 #include "map/slot_holders.h"
+#include "record/tail_key.h"
 #include "simulation/cluster/checkers/garbage_checker.h"
+#include "simulation/cluster/checkers/tail_checker.h"
 
 namespace dodeca {
 namespace {
@@ -50,11 +52,38 @@ void DurabilityChecker::check_acknowledgement(const Operation& operation) {
     cluster_.report.count_event("check: acknowledged write already superseded");
     return;
   }
-  WriteRecord& highest = acknowledged_records_.try_emplace(record->key, *record).first->second;
-  if (highest.version->tag < record->version->tag) highest = *record;
-  check_record(inspector_, *record, kWriteQuorum, "P1: at an acknowledgement");
+  add_acknowledged_record(*record);
   cluster_.report.count_event("check: acknowledgement");
   sample_disk_copies(1, "P1: after a power loss at an acknowledgement");
+}
+
+void DurabilityChecker::observe_saved_write(const ObjectKey& key, const WriteId& id) {
+  cluster_.simulator.schedule_event(0s, [this, key, id] { check_saved_write(key, id); });
+}
+
+void DurabilityChecker::check_saved_write(const ObjectKey& key, const WriteId& id) {
+  const std::vector<WriteRecord> records = list_highest_versions(cluster_, key);
+  const auto record = std::ranges::find(records, id, &WriteRecord::id);
+  if (record == records.end()) return;
+  add_acknowledged_record(*record);
+  if (!record->has_tails()) return;
+  const BlobReference& anchor = record->blobs.front();
+  for (std::size_t index = 0; index < anchor.manifest->tails.size(); ++index) {
+    const std::vector<WriteRecord> tails =
+        list_highest_versions(cluster_, make_tail_key(key, anchor, index));
+    const auto tail = std::ranges::find_if(tails, [](const WriteRecord& candidate) {
+      return !candidate.version->is_tombstone && candidate.version->kind != WriteKind::kCopy;
+    });
+    if (tail == tails.end()) continue;
+    add_acknowledged_record(*tail);
+    cluster_.report.count_event("check: tail of an acknowledged head");
+  }
+}
+
+void DurabilityChecker::add_acknowledged_record(const WriteRecord& record) {
+  WriteRecord& highest = acknowledged_records_.try_emplace(record.key, record).first->second;
+  if (highest.version->tag < record.version->tag) highest = record;
+  check_record(inspector_, record, kWriteQuorum, "P1: at an acknowledgement");
 }
 
 std::optional<WriteRecord> DurabilityChecker::find_record(const Operation& operation) {

@@ -22,6 +22,8 @@ class DurabilityChecker {
 
   // May be called in a task.
   void observe_acknowledgement(const Operation& operation);
+  // The same for the write `id`, and for each of its tails.
+  void observe_saved_write(const ObjectKey& key, const WriteId& id);
   // Requires that `slot_count` slots hold each acknowledged write, on copies of the disks.
   void check_disk_copies(int slot_count, const char* occasion);
 
@@ -40,6 +42,8 @@ class DurabilityChecker {
   };
 
   void check_acknowledgement(const Operation& operation);
+  void check_saved_write(const ObjectKey& key, const WriteId& id);
+  void add_acknowledged_record(const WriteRecord& record);
   std::optional<WriteRecord> find_record(const Operation& operation);
   void check_map_change(const ClusterMap& previous, const ClusterMap& next);
   void record_collected_tombstones(GroupId group, Epoch horizon);

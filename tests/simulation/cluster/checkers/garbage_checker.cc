@@ -1,6 +1,7 @@
 #include "simulation/cluster/checkers/garbage_checker.h"
 
 #include "map/settings.h"
+#include "simulation/cluster/checkers/tail_checker.h"
 
 namespace dodeca {
 namespace {
@@ -42,7 +43,7 @@ Status check_no_garbage(SimulatedCluster& cluster) {
                         owner.name, status.error().message);
     }
   }
-  return {};
+  return check_no_orphaned_tails(cluster);
 }
 
 bool has_short_write_horizon(const ClusterMap& map) {

@@ -19,6 +19,7 @@ class CheckedCluster : public SimulatedCluster {
   // without an operator, every operation succeeds, every stripe has 12 pieces, the audit passes and
   // the history is linearizable. With a short max_write_duration, all garbage is collected too.
   void check_final_state();
+  DurabilityChecker& get_durability_checker() { return durability_checker_; }
 
   DamageTracker damage{*this};
   MapChecker map_checker{*this};

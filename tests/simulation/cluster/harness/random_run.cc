@@ -8,6 +8,7 @@
 #include "simulation/cluster/harness/seed_watchdog.h"
 #include "simulation/cluster/workloads/multipart_workload.h"
 #include "simulation/cluster/workloads/random_operator.h"
+#include "simulation/cluster/workloads/tail_workload.h"
 
 namespace dodeca {
 namespace {
@@ -74,6 +75,7 @@ RunReport run_cluster(std::uint64_t seed) {
   Random random(~seed);
   ClusterOptions cluster_options = draw_cluster_options(random);
   if (seed % 4 == 0) cluster_options.initial_feature_version = kMinServedFeatureVersion;
+  if (seed >= kFirstTailSeed) cluster_options.initial_feature_version = kLatestFeatureVersion;
   if (seed % 4 == 1) cluster_options.fast_capacity_bytes = kMinFastCapacity;
   WorkloadOptions workload_options = draw_workload_options(random);
   if (seed % 3 == 0) workload_options.condition_probability = seed % 2 == 0 ? 0.4 : 0.9;
@@ -82,6 +84,8 @@ RunReport run_cluster(std::uint64_t seed) {
   if (!import_checked_key(cluster)) cluster.report.add_violation("the key import fails");
   MultipartWorkload multipart(cluster);
   FaultInjector faults(cluster);
+  std::optional<TailWorkload> tails;
+  if (seed >= kFirstTailSeed) tails.emplace(cluster).start_operations();
   RandomOperator random_operator(cluster);
 
   cluster.workload.set_enabled(true);
@@ -96,6 +100,7 @@ RunReport run_cluster(std::uint64_t seed) {
   log_info("the faults end");
   cluster.workload.set_enabled(false);
   multipart.set_enabled(false);
+  if (tails) tails->stop_operations();
   faults.stop_faults();
   cluster.simulator.get_network().get_options().reset_probability = 0;
   random_operator.stop_commands();
@@ -103,6 +108,11 @@ RunReport run_cluster(std::uint64_t seed) {
   multipart.close_uploads_and_check();
   cluster.check_final_state();
   check_disks_lack_secret(cluster);
+  if (tails) tails->check_objects();
+  if (tails && seed % 2 == 0) {
+    tails->delete_objects();
+    cluster.check_final_state();
+  }
   if (has_short_write_horizon(cluster.get_map())) multipart.check_no_parts();
   if (cluster.report.violation.empty() && random.draw_bool(0.25)) {
     check_status_under_faults(cluster, random);

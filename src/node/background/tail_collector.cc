@@ -1,0 +1,93 @@
+#include "node/background/tail_collector.h"
+
+#include "cluster/anchor_check.h"
+#include "common/rare_path.h"
+#include "map/settings.h"
+#include "object/write/two_round_write.h"
+#include "protocol/tail_protocol.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kPassInterval = 30s;
+// Limits a node to 50 checks per second of tails that are in use.
+constexpr Duration kCheckInterval = 20ms;
+constexpr std::size_t kScanPageSize = 256;
+
+// The deletion of a pin fails at worst the write of its head, so this may trust the clocks.
+Duration get_pin_lifetime(const ClusterConnection& connection) {
+  return parse_settings(connection.get_map()->header).max_write_duration;
+}
+
+}  // namespace
+
+TailCollector::TailCollector(const ServiceContext& node) : node_(node) {
+  using Reply = Result<CheckAnchorResponse>;
+  node_.server.register_handler<CheckAnchorRequest>(
+      handlers_, [this](CheckAnchorRequest request) -> Task<Reply> {
+        co_return co_await node_.run_fenced_lookup(request.header, [&](ShardState& shard) -> Reply {
+          const Result<bool> is_in_use = node_.store.is_blob_in_use(shard.id, request.anchor);
+          DODECA_RETURN_IF_ERROR(is_in_use);
+          return CheckAnchorResponse{shard.is_synced(), *is_in_use};
+        });
+      });
+  collection_task_.spawn(run_collection());
+}
+
+Task<> TailCollector::run_collection() {
+  ClusterConnection& connection = node_.connection;
+  while (true) {
+    co_await connection.get_runtime().sleep_for(
+        std::min(kPassInterval, get_pin_lifetime(connection)));
+    if (connection.get_map()->header.feature_version >= kFeatureVersion4) co_await run_pass();
+  }
+}
+
+Task<> TailCollector::run_pass() {
+  std::vector<std::pair<GroupId, VersionSummary>> page;
+  std::string first_name;
+  do {
+    const Status status = co_await node_.store.run_lookups([&] {
+      page.clear();
+      return node_.store.scan_version_summaries(
+          kTailBucket, KeyKind::kObject, first_name,
+          [&](GroupId group, VersionSummary&& summary) {
+            page.emplace_back(group, std::move(summary));
+            return page.size() < kScanPageSize;
+          },
+          [&](GroupId group, std::string name) {
+            page.emplace_back(group,
+                              VersionSummary{.index_name = std::move(name), .is_tombstone = true});
+            return page.size() < kScanPageSize;
+          });
+    });
+    if (!status) co_return;
+    for (auto& [group, summary] : page) {
+      first_name = summary.index_name + '\0';
+      if (!summary.is_tombstone && node_.table.is_owner({group, 0}))
+        co_await collect_key(std::move(summary));
+    }
+    co_await node_.connection.get_runtime().yield_to_event_loop();
+  } while (page.size() == kScanPageSize);
+}
+
+Task<> TailCollector::collect_key(VersionSummary summary) {
+  Runtime& runtime = node_.connection.get_runtime();
+  ObjectKey key{kTailBucket, std::move(summary.index_name)};
+  const std::optional<TailId> tail = parse_tail_key(key);
+  if (!tail) co_return;
+  if (!tail->index) {
+    const Duration age = std::chrono::abs(runtime.get_wall_time() - summary.modification_time);
+    if (age < get_pin_lifetime(node_.connection)) co_return;
+    count_rare_path("owner deletes an expired pin");
+  } else if (co_await check_anchor_released(node_.connection, *tail)) {
+    count_rare_path("owner deletes a released tail");
+  } else {
+    co_return co_await runtime.sleep_for(kCheckInterval);
+  }
+  // The next pass repeats a deletion that has failed, or that a late write has undone.
+  TwoRoundWrite deletion(node_.connection, std::move(key));
+  std::ignore = co_await deletion.commit_tombstone();
+}
+
+}  // namespace dodeca
