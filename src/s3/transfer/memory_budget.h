@@ -41,8 +41,8 @@ class MemoryBudget {
         listing_pool_(runtime, capacity_bytes / 32),
         small_pool_(runtime, capacity_bytes / 16 * 3),
         large_pool_(runtime, capacity_bytes / 32 * 11),
-        stripe_limit_(runtime, capacity_bytes / 32 * 11 / 16 * 9),
-        stripe_capacity_(capacity_bytes / 32 * 11 / 16 * 9),
+        stripe_limit_(runtime, capacity_bytes / 32 * 11 / 8 * 5),
+        stripe_capacity_(capacity_bytes / 32 * 11 / 8 * 5),
         block_pool_(runtime, capacity_bytes / 32),
         download_capacity_(capacity_bytes / 8 * 3),
         download_pool_(runtime, download_capacity_) {}
@@ -62,7 +62,7 @@ class MemoryBudget {
   // A BlockReserver. It may use free space of the downloads and of the large requests, but leaves
   // them an eighth and about half of their pools.
   std::optional<Reservation> try_reserve_blocks(std::size_t size);
-  // Reserves free space of the large requests for the stripe of an upload. Stripes leave them 7/16
+  // Reserves free space of the large requests for the stripe of an upload. Stripes leave them 3/8
   // of their pool.
   std::optional<std::array<Reservation, 2>> try_reserve_stripe(std::size_t size);
 

@@ -1,5 +1,6 @@
 #include "s3/transfer/payload.h"
 
+#include "codec/erasure_code.h"
 #include "s3/checksum/checksum_headers.h"
 
 namespace dodeca::s3 {
@@ -110,13 +111,42 @@ S3Status Payload::validate_size(std::uint64_t size) const {
   return {};
 }
 
-Task<S3Result<Buffer>> Payload::read_next() {
+void Payload::hash_in_background(Runtime& runtime, std::uint64_t stripe_size) {
+  DODECA_CHECK(expected_size_ && size_ == 0);
+  background_hasher_ = std::make_unique<BackgroundHasher>(runtime, std::move(hasher_));
+  stripe_size_ = stripe_size;
+}
+
+// The hasher is a stripe behind at the end, so the owners store that stripe while it finishes.
+Task<S3Result<Buffer>> Payload::read_next_row() {
+  const std::uint64_t offset = size_ - unreturned_bytes_.size();
+  if (offset == get_max_size()) co_return co_await read_next_buffer();
+  co_await background_hasher_->wait_for_backlog(offset % stripe_size_ + kMaxHashBacklog);
+  Buffer row = Buffer::allocate_exactly(std::min(kRowSize, get_max_size() - offset));
+  for (std::size_t filled_size = 0; filled_size < row.size();) {
+    if (unreturned_bytes_.empty()) {
+      // It is not empty, because an early end is an error.
+      S3Result<Buffer> bytes = co_await read_next_buffer();
+      DODECA_CO_RETURN_IF_ERROR(bytes);
+      unreturned_bytes_ = std::move(*bytes);
+    }
+    const Buffer part =
+        unreturned_bytes_.take_prefix(std::min(unreturned_bytes_.size(), row.size() - filled_size));
+    std::ranges::copy(part.get_view(), row.get_mutable_data() + filled_size);
+    filled_size += part.size();
+  }
+  background_hasher_->add_bytes(row);
+  co_return row;
+}
+
+Task<S3Result<Buffer>> Payload::read_next_buffer() {
   S3Result<Buffer> data;
   while (data->empty()) {
     if (input_.empty()) {
       HttpResult<Buffer> input = co_await body_.read_next();
       DODECA_CO_RETURN_IF_ERROR(input);
       if (input->empty()) {
+        if (background_hasher_) co_await background_hasher_->wait_for_backlog(0);
         DODECA_CO_RETURN_IF_ERROR(verify_end());
         co_return Buffer();
       }
@@ -127,7 +157,7 @@ Task<S3Result<Buffer>> Payload::read_next() {
   }
   size_ += data->size();
   DODECA_CO_RETURN_IF_ERROR(validate_size(size_));
-  hasher_.update(data->get_view());
+  if (!background_hasher_) hasher_.update(data->get_view());
   if (sha256_) sha256_->update(data->get_view());
   co_return data;
 }
@@ -155,6 +185,7 @@ S3Status Payload::verify_end() {
                       expected_sha256_),
         {{"ClientComputedContentSHA256", expected_sha256_}, {"S3ComputedContentSHA256", sha256}});
   }
+  if (background_hasher_) hasher_ = background_hasher_->take_hasher();
   hashes_ = hasher_.finish();
   if (expected_md5_ && hashes_.md5 != *expected_md5_) {
     return add_elements(

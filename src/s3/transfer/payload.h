@@ -2,8 +2,11 @@
 
 #include "s3/checksum/checksum.h"
 #include "s3/transfer/aws_chunked.h"
+#include "s3/transfer/background_hasher.h"
 
 namespace dodeca::s3 {
+
+inline constexpr std::uint64_t kMaxHashBacklog = 2 << 20;
 
 struct PayloadOptions {
   // The request's checksum, if any, must have this algorithm. Without one, it is computed.
@@ -25,9 +28,15 @@ class Payload {
   std::optional<std::uint64_t> get_expected_size() const { return expected_size_; }
   // The size that the request states, or else `max_size`.
   std::uint64_t get_max_size() const { return expected_size_.value_or(max_size_); }
+  // Makes read_next return whole rows, which another thread hashes. That holds no other bytes than
+  // those of the present stripe, which the caller holds too, and kMaxHashBacklog before them.
+  // Requires: the size is stated, and nothing was read.
+  void hash_in_background(Runtime& runtime, std::uint64_t stripe_size);
   // Returns the next bytes, which are not verified yet. Returns an empty buffer at the end, if the
   // whole payload is valid.
-  Task<S3Result<Buffer>> read_next();
+  Task<S3Result<Buffer>> read_next() {
+    return background_hasher_ ? read_next_row() : read_next_buffer();
+  }
   // Requires: read_next has returned an empty buffer.
   const ObjectHasher::Hashes& get_hashes() const { return hashes_; }
 
@@ -41,6 +50,8 @@ class Payload {
   S3Status parse_encoding(const S3Request& request, SignatureChain& signatures);
   S3Status parse_size(const S3Request& request);
   S3Status validate_size(std::uint64_t size) const;
+  Task<S3Result<Buffer>> read_next_buffer();
+  Task<S3Result<Buffer>> read_next_row();
   S3Status verify_end();
 
   RequestBody& body_;
@@ -57,6 +68,9 @@ class Payload {
   std::optional<Digest> sha256_;
   ObjectHasher hasher_;
   ObjectHasher::Hashes hashes_;
+  std::unique_ptr<BackgroundHasher> background_hasher_;  // Has `hasher_` until the end.
+  std::uint64_t stripe_size_ = 0;
+  Buffer unreturned_bytes_;  // Those that follow the last row.
 };
 
 }  // namespace dodeca::s3

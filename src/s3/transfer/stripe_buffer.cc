@@ -1,6 +1,7 @@
 #include "s3/transfer/stripe_buffer.h"
 
 #include "codec/layout.h"
+#include "s3/transfer/payload.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -19,11 +20,15 @@ StripeBuffer::StripeBuffer(MemoryBudget& budget, std::optional<std::uint64_t> bl
        layout = BlobLayout(to_integer(layout) - 1)) {
     const std::uint64_t size = std::min(get_layout(layout).get_stripe_size(),
                                         blob_size_ - std::min(blob_size_, kWindowDataSize));
-    if (size > 0) reservations_ = budget.try_reserve_stripe(size);
-    if (size > 0 && !reservations_) continue;
+    reservations_ = budget.try_reserve_stripe(size + kMaxHashBacklog);
+    if (!reservations_) continue;
     layout_ = layout;
     return;
   }
+}
+
+std::uint64_t StripeBuffer::get_stripe_size() const {
+  return reservations_ ? get_layout(layout_).get_stripe_size() : 0;
 }
 
 }  // namespace dodeca::s3

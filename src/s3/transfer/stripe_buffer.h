@@ -14,6 +14,8 @@ class StripeBuffer {
 
   StripeBuffer(MemoryBudget& budget, std::optional<std::uint64_t> blob_size);
 
+  // Returns 0 for layout 0. Otherwise the buffer also covers kMaxHashBacklog.
+  std::uint64_t get_stripe_size() const;
   // Requires: nothing was appended to `writer`.
   void select_layout(ObjectWriter& writer) const {
     if (layout_ != BlobLayout{}) writer.select_layout(layout_, blob_size_);

@@ -34,6 +34,8 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
       std::move(key), is_conditional ? conditions.make_condition() : nullptr, &context.requester);
   stripe_buffer.select_layout(*writer);
+  if (const std::uint64_t stripe_size = stripe_buffer.get_stripe_size())
+    payload->hash_in_background(context.runtime, stripe_size);
   while (true) {
     S3Result<Buffer> bytes = co_await payload->read_next();
     DODECA_CO_RETURN_IF_ERROR(bytes);
