@@ -1,5 +1,7 @@
 """Long runs, copies that move no bytes, and the re-encoding of large objects."""
 
+import base64
+import hashlib
 import json
 import random
 from pathlib import Path
@@ -63,6 +65,17 @@ def test_ranges_of_a_large_put_survive_four_stopped_racks(cluster: ObservedClust
     cluster.verify_full_redundancy()
     cluster.control_processes("kill", "r06n01", "r07n01", "r08n01", "r09n01")
     verify_ranges(client, "video")
+
+
+def test_large_put_is_verified_against_its_digests(cluster: ObservedCluster) -> None:
+    client = cluster.create_objects().client
+    arguments = {"Bucket": BUCKET, "Key": "video", "Body": CONTENT}
+    with pytest.raises(ClientError, match="BadDigest"):
+        client.put_object(**arguments, ContentMD5=base64.b64encode(bytes(16)).decode())
+    assert client.list_objects_v2(Bucket=BUCKET)["KeyCount"] == 0
+    response = client.put_object(**arguments, ChecksumAlgorithm="SHA256")
+    assert response["ETag"] == f'"{hashlib.md5(CONTENT).hexdigest()}"'
+    assert base64.b64decode(response["ChecksumSHA256"]) == hashlib.sha256(CONTENT).digest()
 
 
 def test_rename_moves_no_bytes_and_its_deletion_frees_them(start_cluster: ClusterFactory) -> None:
