@@ -5,6 +5,7 @@
 #include "config/files.h"
 #include "config/secure_random.h"
 #include "map/key_scope.h"
+#include "protocol/identity_protocol.h"
 #include "report/admin_reports.h"
 
 namespace dodeca {
@@ -17,7 +18,9 @@ Json convert_key(const KeyStatus& key) {
           {"read_only", key.scope.is_read_only},
           {"buckets", key.scope.buckets.empty() ? Json() : Json(key.scope.buckets)},
           {"prefix", key.scope.prefix},
-          {"append_only", key.scope.is_append_only}};
+          {"append_only", key.scope.is_append_only},
+          {"user", key.user.empty() ? Json() : Json(key.user)},
+          {"expiry_time", key.expiry_time ? Json(format_timestamp(*key.expiry_time)) : Json()}};
 }
 
 const char* describe_access(const KeyScope& scope) {
@@ -30,6 +33,8 @@ std::vector<Parameter> make_key_parameters(std::vector<Parameter> parameters) {
   parameters.insert(
       parameters.end(),
       {{"description", ValueType::kText, "Shown by `key list`"},
+       {"user", ValueType::kText, "Allow only what this user's policies allow"},
+       {"expires", ValueType::kDuration, "Refuse the key after this time, such as 90d"},
        {"bucket", ValueType::kName, "A bucket that the key may use (default: all)",
         Occurrence::kRepeated},
        {"prefix", ValueType::kText, "Allow only the objects whose keys start with this text"},
@@ -57,22 +62,38 @@ Result<KeyScope> parse_scope(const Arguments& arguments) {
   return scope;
 }
 
-Result<Report> run_import(AdminClient& client, const Arguments& arguments) {
+// Sets the fields of make_key_parameters.
+template <class Request>
+Status describe_new_key(AdminClient& client, const Arguments& arguments, Request& request) {
   const Result<KeyScope> scope = parse_scope(arguments);
   DODECA_RETURN_IF_ERROR(scope);
+  request.scope = *scope;
+  request.description = arguments.get_text("description");
+  request.user = arguments.get_text("user");
+  // An empty name would give the key all rights.
+  if (arguments.is_specified("user"))
+    DODECA_RETURN_IF_ERROR(validate_identity_name("--user", request.user));
+  if (arguments.is_specified("expires"))
+    request.expiry_time = client.get_runtime().get_wall_time() + arguments.get_duration("expires");
+  if (request.user.empty() && !request.expiry_time) return {};
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  return check_identity_support(**map);
+}
+
+Result<Report> run_import(AdminClient& client, const Arguments& arguments) {
+  ImportKeyRequest request{arguments.get_text("access_key")};
+  DODECA_RETURN_IF_ERROR(describe_new_key(client, arguments, request));
   const Result<std::string> text = read_text_file(arguments.get_path("secret-file"));
   DODECA_RETURN_IF_ERROR(text);
-  return make_change_report(client.call_leader(
-      ImportKeyRequest{arguments.get_text("access_key"),
-                       boost::trim_copy(std::string(remove_byte_order_mark(*text))),
-                       arguments.get_text("description"), *scope}));
+  request.secret_key = boost::trim_copy(std::string(remove_byte_order_mark(*text)));
+  return make_change_report(client.call_leader(std::move(request)));
 }
 
 Result<Report> run_create(AdminClient& client, const Arguments& arguments) {
-  const Result<KeyScope> scope = parse_scope(arguments);
-  DODECA_RETURN_IF_ERROR(scope);
-  const auto key = client.call_leader(
-      CreateKeyRequest{generate_secure_integer(), arguments.get_text("description"), *scope});
+  CreateKeyRequest request{generate_secure_integer()};
+  DODECA_RETURN_IF_ERROR(describe_new_key(client, arguments, request));
+  const auto key = client.call_leader(std::move(request));
   DODECA_RETURN_IF_ERROR(key);
   Report report{.json = {{"epoch", key->epoch},
                          {"access_key", key->access_key},
@@ -91,11 +112,13 @@ Result<Report> run_list(AdminClient& client, const Arguments& /*arguments*/) {
   for (const KeyStatus& key : response->keys) {
     const std::string buckets = fmt::to_string(fmt::join(key.scope.buckets, ","));
     rows.push_back({key.access_key, format_timestamp(key.creation_time), describe_access(key.scope),
-                    buckets.empty() ? "(all)" : buckets, key.scope.prefix, key.description});
+                    buckets.empty() ? "(all)" : buckets, key.scope.prefix, key.user,
+                    key.expiry_time ? format_timestamp(*key.expiry_time) : "", key.description});
   }
   if (rows.empty()) report.add_line("There is no access key.");
-  report.add_table({"ACCESS KEY", "CREATED", "ACCESS", "BUCKETS", "PREFIX", "DESCRIPTION"},
-                   std::move(rows));
+  report.add_table(
+      {"ACCESS KEY", "CREATED", "ACCESS", "BUCKETS", "PREFIX", "USER", "EXPIRES", "DESCRIPTION"},
+      std::move(rows));
   return report;
 }
 

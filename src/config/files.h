@@ -8,6 +8,7 @@
 #include <string>
 
 #include "common/result.h"
+#include "http/text.h"
 #include "runtime/linux/file_descriptor.h"
 
 namespace dodeca {
@@ -17,10 +18,6 @@ inline constexpr mode_t kPublicFileMode = 0644;
 
 // Returns "cannot `action` `object`: " and the text of errno.
 Failure make_errno_error(std::string_view action, std::string_view object);
-
-inline std::string_view remove_byte_order_mark(std::string_view text) {
-  return text.substr(text.starts_with("\xef\xbb\xbf") ? 3 : 0);
-}
 
 // Returns an error for a file of more than 16 MiB.
 Result<std::string> read_text_file(const std::filesystem::path& path);

@@ -48,6 +48,9 @@ bool is_equal_ignoring_case(std::string_view left, std::string_view right);
 
 // Accepts digits only.
 std::optional<std::uint64_t> parse_unsigned(std::string_view text, int base = 10);
+inline std::string_view remove_byte_order_mark(std::string_view text) {
+  return text.substr(text.starts_with("\xef\xbb\xbf") ? 3 : 0);
+}
 std::string_view trim_whitespace(std::string_view text);
 // Removes the text up to and including the first `separator`, or all of it, and returns that text
 // without the separator.

@@ -145,7 +145,8 @@ class MonitorServer {
                              ImportKeyRequest, ListKeysRequest, RevokeKeyRequest,
                              GetSettingsRequest, SetSettingRequest, SetBucketCorsRequest>(
         catalog_service_);
-    register_leader_handlers<GetLeaderTimeRequest, ChangeBucketRequest>(catalog_service_);
+    register_leader_handlers<GetLeaderTimeRequest, ChangeBucketRequest, ChangeIdentityRequest>(
+        catalog_service_);
     register_leader_handlers<RaiseFeatureVersionRequest>(upgrade_service_);
   }
 

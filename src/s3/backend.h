@@ -19,7 +19,7 @@ class Backend {
   virtual bool is_map_confirmed() const { return true; }
   virtual Task<Status> wait_for_confirmed_map() { return refresh_map(); }
   // Returns kAlreadyExists if the name is in use.
-  virtual Task<Status> create_bucket(std::string name, ChangeOrigin origin,
+  virtual Task<Status> create_bucket(std::string name, std::string owner, ChangeOrigin origin,
                                      const Requester* requester) = 0;
   // Returns kFailedPrecondition if the bucket has an object. Updates the local map.
   virtual Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin,

@@ -53,10 +53,10 @@ class ClusterBackend final : public s3::Backend {
   ObjectClient& get_object_client() override { return *client_; }
 
   // Neither this nor a change of a setting is repeated after a pause: it might undo a later write.
-  Task<Status> create_bucket(std::string name, ChangeOrigin origin,
+  Task<Status> create_bucket(std::string name, std::string owner, ChangeOrigin origin,
                              const Requester* requester) override {
     CreateBucketRequest request{std::move(name), connection_.get_runtime().generate_random(),
-                                std::move(origin)};
+                                std::move(origin), std::move(owner)};
     DODECA_CO_RETURN_IF_ERROR(co_await change_bucket(connection_, std::move(request), requester));
     co_return {};
   }
@@ -122,6 +122,8 @@ struct Gateway::Components {
         service(runtime, backend, std::move(options.region), options.max_buffered_bytes),
         server(runtime, std::move(listener), service, options.max_connection_count) {
     service.set_name(options.name);
+    service.set_rate_limiter(std::move(options.rate_limiter));
+    service.serve_identities(backend.get_connection());
     service.set_origin_options(std::move(options.origin));
     service.set_access_log(std::move(options.access_log));
     service.set_domains(std::move(options.domains));

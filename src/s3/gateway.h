@@ -6,6 +6,7 @@
 #include "cluster/client_traffic.h"
 #include "object/cache/object_cache.h"
 #include "runtime/network.h"
+#include "s3/limits/rate_limiter.h"
 #include "s3/reporting/access_log.h"
 
 namespace dodeca {
@@ -23,6 +24,8 @@ struct GatewayOptions {
   std::size_t max_connection_count = 16384;
   std::size_t max_buffered_bytes = 1 << 30;
   s3::OriginOptions origin;
+  // The copies of the options share it, and so do the threads.
+  std::shared_ptr<s3::RateLimiter> rate_limiter = std::make_shared<s3::RateLimiter>();
   std::shared_ptr<s3::AccessLog> access_log;  // Shared by the threads. May be null.
 };
 

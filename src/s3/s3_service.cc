@@ -36,17 +36,19 @@ Task<HttpResponse> S3Service::handle_request(const HttpRequest& request, HttpExc
   CancellationGuard guard(
       [&] { record.add_response(HttpResponse(kCancelled.status), kCancelled.name); });
   WriteRequester requester(runtime_, backend_, request, exchange, record.start_time);
+  const bool is_for_identity = identity_service_ && is_identity_request(*s3_request);
   S3Result<HttpResponse> result = co_await (
-      request.method == "OPTIONS" ? answer_preflight(backend_, *s3_request)
-                                  : run_operation(exchange, form.get(), record, requester));
+      is_for_identity               ? identity_service_->run_operation(exchange, record)
+      : request.method == "OPTIONS" ? answer_preflight(backend_, *s3_request)
+                                    : run_operation(exchange, form.get(), record, requester));
   if (const AttemptTracker& attempts = requester.get_attempt_tracker(); attempts.is_retry()) {
     co_await attempts.delay_response();
   }
   guard.mark_finished();
   const std::string_view error_code = result ? "" : result.error().code.name;
-  HttpResponse response = finish_response(std::move(result), get_path(request), record.request_id);
+  HttpResponse response = finish_response(std::move(result), record, is_for_identity);
   add_cors_headers(backend_, *s3_request, response);
-  count_request(*s3_request, response,
+  count_request(*s3_request, response, record.is_rate_limited,
                 runtime_.get_time() - std::max(record.start_time, exchange.last_wait_end_time),
                 traffic_meter_);
   record.add_response(response, error_code);
@@ -64,9 +66,8 @@ ClientTraits S3Service::find_client_traits(const HttpRequest& request) const {
 }
 
 HttpResponse S3Service::reject_request(const AccessRecord& record, const S3Error& error) {
-  HttpResponse response =
-      finish_response(S3Failure(error), get_path(record.http), record.request_id);
-  count_request({{}, record.http}, response, {}, traffic_meter_);
+  HttpResponse response = finish_response(S3Failure(error), record);
+  count_request({{}, record.http}, response, /*is_rate_limited=*/false, {}, traffic_meter_);
   record.add_response(response, error.code.name);
   return response;
 }
@@ -107,6 +108,14 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   if (route) DODECA_CO_RETURN_IF_ERROR(authorize_presigned_request(*record.request, **route));
   S3Result<Credentials> credentials = co_await authenticate_request(form, record);
   DODECA_CO_RETURN_IF_ERROR(credentials);
+  const Principal& principal = credentials->principal;
+  const BytePacer pacer(runtime_, *rate_limiter_, principal, exchange);
+  if (principal.requests_per_second > 0 || pacer.is_active()) {
+    const S3Result<TimePoint> turn = rate_limiter_->reserve_request(principal, runtime_.get_time());
+    record.is_rate_limited = !turn;
+    DODECA_CO_RETURN_IF_ERROR(turn);
+    co_await wait_for_turn(runtime_, exchange, *turn);
+  }
   const S3Request& request = *record.request;
   if (form != nullptr) route = find_route(request);
   Authorizer access(backend_, {request, std::move(credentials->principal), record.origin,
@@ -118,7 +127,8 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   if (access.get_principal().is_anonymous())
     DODECA_CO_RETURN_IF_ERROR(validate_anonymous_request(request));
 
-  const AdmissionController::Ticket ticket(admission);
+  // A paced request is slow by design, so it must not count against the concurrency of others.
+  const AdmissionController::Ticket ticket(pacer.is_active() ? nullptr : admission);
   OperationContext context{runtime_,
                            backend_,
                            memory_budget_,
@@ -129,7 +139,8 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
                            requester,
                            std::move(credentials->signatures),
                            access.get_principal().scope,
-                           access};
+                           access,
+                           pacer};
   context.form = form;
   if (!is_read_method(request.http.method)) {
     // The only POST to a bucket is DeleteObjects.
@@ -173,12 +184,13 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   }
   DODECA_CO_RETURN_IF_ERROR(access.authorize_result(response));
   if (response && form != nullptr) response = form->convert_response(*response);
+  if (response && pacer.is_active()) co_await pacer.pace_response(*response);
   if (response) response->reservation = std::move(context.reservation);
   co_return response;
 }
 
-Task<S3Result<S3Service::Credentials>> S3Service::authenticate_request(FormUpload* form,
-                                                                       AccessRecord& record) {
+Task<S3Result<Credentials>> S3Service::authenticate_request(FormUpload* form,
+                                                            AccessRecord& record) {
   if (form == nullptr && !is_signed(*record.request)) {
     // An old map may have a policy that was deleted since.
     if (!backend_.is_map_confirmed() && !record.request->bucket.empty())
@@ -191,26 +203,22 @@ Task<S3Result<S3Service::Credentials>> S3Service::authenticate_request(FormUploa
                                               : parse_authorization(*record.request, region_, now);
   DODECA_CO_RETURN_IF_ERROR(authorization);
   record.access_key_id = authorization->access_key_id;
-  const Result<std::shared_ptr<const AccessKey>> key = co_await find_map_entry(
-      backend_, &ClusterMap::access_keys, std::string(authorization->access_key_id));
-  DODECA_CO_RETURN_IF_ERROR(key);
-  if (!*key) {
-    co_return add_elements(make_s3_error(kInvalidAccessKeyId, "the access key id does not exist"),
-                           {{"AWSAccessKeyId", record.access_key_id}});
+  Authenticator::SignedInput input{*record.request,
+                                   record.request->find_header(kSessionTokenHeader)};
+  if (form != nullptr) {
+    input.session_token = form->find_session_token();
+    input.form_policy = form->get_policy();
   }
-  const std::string_view secret = (*key)->secret;
-  S3Result<SignatureChain> signatures =
-      form != nullptr
-          ? verifier_.verify_policy(form->get_policy(), std::move(*authorization), secret)
-          : verifier_.verify_request(*record.request, std::move(*authorization), secret);
-  DODECA_CO_RETURN_IF_ERROR(signatures);
-  record.is_authenticated = true;
+  S3Result<Credentials> credentials =
+      co_await authenticator_.authenticate(std::move(*authorization), input, now);
+  DODECA_CO_RETURN_IF_ERROR(credentials);
+  record.set_principal(credentials->principal);
   if (form != nullptr) {
     const S3Result<const S3Request*> request = form->convert_request(truncate_to_seconds(now));
     DODECA_CO_RETURN_IF_ERROR(request);
     record.request = *request;
   }
-  co_return Credentials{std::move(*signatures), {std::string(kRootPrincipal), (*key)->scope}};
+  co_return credentials;
 }
 
 // The latency of other requests follows their size, so only the memory budget limits them.
@@ -234,11 +242,14 @@ AccessRecord S3Service::begin_record(const HttpRequest& request, const HttpExcha
           find_request_origin(request, exchange, origin_options_)};
 }
 
-HttpResponse S3Service::finish_response(S3Result<HttpResponse> result, std::string_view path,
-                                        std::string_view request_id) {
-  if (!result) log_server_error(result.error(), path, request_id);
-  HttpResponse response =
-      result ? std::move(*result) : format_error(result.error(), path, request_id, name_);
+HttpResponse S3Service::finish_response(S3Result<HttpResponse> result, const AccessRecord& record,
+                                        bool is_for_identity) {
+  const std::string_view path = get_path(record.http);
+  const std::string_view request_id = record.request_id;
+  if (!result && !record.is_rate_limited) log_server_error(result.error(), path, request_id);
+  HttpResponse response = result            ? std::move(*result)
+                          : is_for_identity ? format_identity_error(result.error(), request_id)
+                                            : format_error(result.error(), path, request_id, name_);
   // pyarrow and the Go SDK find the region with an unsigned HeadBucket.
   if (response.status == kAccessDenied.status) response.add_header("x-amz-bucket-region", region_);
   response.add_header("x-amz-request-id", request_id);

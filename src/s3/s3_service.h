@@ -1,7 +1,8 @@
 #pragma once
 
 #include "cluster/client_traffic.h"
-#include "s3/authorization/principal.h"
+#include "s3/identity/identity_service.h"
+#include "s3/limits/rate_limiter.h"
 #include "s3/routing/router.h"
 #include "s3/transfer/admission_controller.h"
 
@@ -22,6 +23,13 @@ class S3Service final : public HttpHandler {
   // Errors state it as their HostId.
   void set_name(std::string name) { name_ = std::move(name); }
   void set_origin_options(OriginOptions options) { origin_options_ = std::move(options); }
+  // Makes it also serve IAM and STS. `connection` must outlive the service.
+  void serve_identities(ClusterConnection& connection) {
+    identity_service_.emplace(backend_, connection, region_);
+  }
+  void set_rate_limiter(std::shared_ptr<RateLimiter> limiter) {
+    rate_limiter_ = std::move(limiter);
+  }
   void set_access_log(std::shared_ptr<AccessLog> log) { access_log_ = std::move(log); }
   TrafficMeter& get_traffic_meter() { return traffic_meter_; }
   MemoryBudget& get_memory_budget() { return memory_budget_; }
@@ -31,11 +39,6 @@ class S3Service final : public HttpHandler {
   ClientTraits find_client_traits(const HttpRequest& request) const override;
 
  private:
-  struct Credentials {
-    SignatureChain signatures;
-    Principal principal;
-  };
-
   // Both serve record.request. `form` is null unless that is a form upload, which
   // authenticate_request replaces by the equivalent PutObject.
   OperationTask run_operation(HttpExchange& exchange, FormUpload* form, AccessRecord& record,
@@ -47,8 +50,8 @@ class S3Service final : public HttpHandler {
   HttpResponse reject_request(const AccessRecord& record, const S3Error& error);
   // Makes a failure within the body of `response` reach the logs and the metrics.
   void observe_download(const AccessRecord& record, HttpResponse& response);
-  HttpResponse finish_response(S3Result<HttpResponse> result, std::string_view path,
-                               std::string_view request_id);
+  HttpResponse finish_response(S3Result<HttpResponse> result, const AccessRecord& record,
+                               bool is_for_identity = false);
   void log_server_error(const S3Error& error, std::string_view path, std::string_view request_id);
 
   Runtime& runtime_;
@@ -58,10 +61,12 @@ class S3Service final : public HttpHandler {
   std::vector<std::string> domains_;
   OriginOptions origin_options_;
   std::shared_ptr<AccessLog> access_log_;  // May be null.
+  std::shared_ptr<RateLimiter> rate_limiter_ = std::make_shared<RateLimiter>();
   MemoryBudget memory_budget_;
   AdmissionController read_admission_ = AdmissionController::create_for_reads();
   AdmissionController write_admission_;
-  SignatureVerifier verifier_;
+  Authenticator authenticator_{backend_};
+  std::optional<IdentityService> identity_service_;
   TrafficMeter traffic_meter_;
   TimePoint next_log_time_ = TimePoint::min();
 };

@@ -36,29 +36,31 @@ Status validate_credential(std::string_view parameter, std::string_view value, s
 
 }  // namespace
 
-Task<Result<Epoch>> CatalogService::commit_bucket_command(Command command, ChangeOrigin origin,
-                                                          bool may_refuse) {
+Task<Result<Epoch>> CatalogService::commit_catalog_command(Command command, ChangeOrigin origin,
+                                                           bool may_refuse) {
   const TimePoint deadline = context_.get_time() + kMaxQueueDelay;
   DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_confirmation());
   const Semaphore::Permit permit = co_await command_permits_.acquire();
   if (may_refuse && context_.get_time() > deadline) {
     co_return make_error(ErrorCode::kOverloaded,
-                         "other bucket changes delayed this one beyond max_queue_delay={}s",
+                         "other changes delayed this one beyond max_queue_delay={}s",
                          kMaxQueueDelay / 1s);
   }
   co_return co_await context_.commit_command(std::move(command), std::move(origin));
 }
 
 Task<Result<EpochResponse>> CatalogService::handle_request(CreateBucketRequest request) {
-  const Result<Epoch> epoch = co_await commit_bucket_command(
-      command::CreateBucket{std::move(request.name), BucketId{request.request_id}}, request.origin);
+  const Result<Epoch> epoch = co_await commit_catalog_command(
+      command::CreateBucket{std::move(request.name), BucketId{request.request_id},
+                            std::move(request.owner)},
+      request.origin);
   DODECA_CO_RETURN_IF_ERROR(epoch);
   co_return EpochResponse{*epoch};
 }
 
 Task<Result<DeleteBucketResponse>> CatalogService::handle_request(DeleteBucketRequest request) {
   // A refusal of a later step would leave the mark, which suspends the bucket's writes.
-  DODECA_CO_RETURN_IF_ERROR(co_await commit_bucket_command(
+  DODECA_CO_RETURN_IF_ERROR(co_await commit_catalog_command(
       command::DeleteBucket{request}, request.origin, request.step == BucketDeletionStep::kMark));
   const ClusterMap& map = context_.map;
   const auto mark = map.header.deleting_buckets.find(request.bucket);
@@ -74,7 +76,7 @@ Task<Result<DeleteBucketResponse>> CatalogService::handle_request(DeleteBucketRe
 }
 
 Task<Result<EpochResponse>> CatalogService::handle_request(SetBucketCorsRequest request) {
-  const Result<Epoch> epoch = co_await commit_bucket_command(
+  const Result<Epoch> epoch = co_await commit_catalog_command(
       command::SetBucketCors{std::move(request.name), request.bucket_id, std::move(request.rules)},
       request.origin);
   co_return epoch.map([](Epoch value) { return EpochResponse{value}; });
@@ -114,21 +116,39 @@ Task<Result<EpochResponse>> CatalogService::handle_request(ChangeBucketRequest r
     co_return EpochResponse{context_.map.epoch};
   }
   auto& setting = std::get<SetBucketConfiguration>(request.change);
-  const Result<Epoch> epoch = co_await commit_bucket_command(
+  const Result<Epoch> epoch = co_await commit_catalog_command(
       command::SetBucketConfiguration{std::move(setting.change)}, setting.origin);
   if (epoch && setting.is_revocation)
     DODECA_CO_RETURN_IF_ERROR(co_await verifier_.persist_map_on_nodes());
   co_return epoch.map([](Epoch value) { return EpochResponse{value}; });
 }
 
+Task<Result<EpochResponse>> CatalogService::handle_request(ChangeIdentityRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(check_identity_support(context_.map));
+  DODECA_CO_RETURN_IF_ERROR(check_identity_limits(request.change, context_.map));
+  const bool is_creation = request.change.base_revision == 0;
+  const Result<Epoch> epoch = co_await commit_catalog_command(
+      command::ChangeIdentity{std::move(request.change)}, request.origin);
+  DODECA_CO_RETURN_IF_ERROR(epoch);
+  if (!is_creation) DODECA_CO_RETURN_IF_ERROR(co_await verifier_.persist_map_on_nodes());
+  co_return EpochResponse{*epoch};
+}
+
+Task<Result<Epoch>> CatalogService::commit_key(command::CreateKey command, ChangeOrigin origin) {
+  DODECA_CO_RETURN_IF_ERROR(validate_key_scope(command.scope));
+  if (!command.user.empty() || command.expiry_time)
+    DODECA_CO_RETURN_IF_ERROR(check_identity_support(context_.map));
+  if (!command.user.empty()) command.session_secret = generate_secret(context_.runtime);
+  co_return co_await commit_catalog_command(std::move(command), std::move(origin),
+                                            /*may_refuse=*/false);
+}
+
 Task<Result<CreateKeyRequest::Response>> CatalogService::handle_request(CreateKeyRequest request) {
-  DODECA_CO_RETURN_IF_ERROR(validate_key_scope(request.scope));
-  DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_confirmation());
   const std::string access_key = fmt::format("DKEY{:016X}", request.request_id);
-  const Result<Epoch> epoch = co_await context_.commit_command(
-      command::CreateKey{access_key, generate_secret(context_.runtime),
-                         std::move(request.description), std::move(request.scope)},
-      request.origin);
+  const Result<Epoch> epoch =
+      co_await commit_key({access_key, generate_secret(context_.runtime), request.description,
+                           request.scope, request.user, request.expiry_time},
+                          request.origin);
   DODECA_CO_RETURN_IF_ERROR(epoch);
   const auto entry = context_.map.access_keys.find(access_key);
   if (entry == context_.map.access_keys.end()) {
@@ -139,25 +159,25 @@ Task<Result<CreateKeyRequest::Response>> CatalogService::handle_request(CreateKe
 }
 
 Task<Result<ChangeResponse>> CatalogService::handle_request(ImportKeyRequest request) {
-  DODECA_CO_RETURN_IF_ERROR(validate_key_scope(request.scope));
   DODECA_CO_RETURN_IF_ERROR(
       validate_credential("the access key id", request.access_key, 3, "/,:="));
   DODECA_CO_RETURN_IF_ERROR(validate_credential("the secret key", request.secret_key, 8, ""));
-  DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_confirmation());
   const Result<Epoch> epoch =
-      co_await context_.commit_command(command::CreateKey{request.access_key, request.secret_key,
-                                                          request.description, request.scope},
-                                       request.origin);
+      co_await commit_key({request.access_key, request.secret_key, request.description,
+                           request.scope, request.user, request.expiry_time},
+                          request.origin);
   DODECA_CO_RETURN_IF_ERROR(epoch);
   const auto entry = context_.map.access_keys.find(request.access_key);
   if (entry == context_.map.access_keys.end()) {
     co_return make_error(ErrorCode::kNotFound, "access_key={} has been revoked",
                          request.access_key);
   }
-  if (entry->second.secret != request.secret_key || entry->second.scope != request.scope) {
-    co_return make_error(ErrorCode::kAlreadyExists,
-                         "access_key={} exists with another secret or scope; revoke it first",
-                         request.access_key);
+  if (entry->second.secret != request.secret_key || entry->second.scope != request.scope ||
+      entry->second.user != request.user || entry->second.expiry_time != request.expiry_time) {
+    co_return make_error(
+        ErrorCode::kAlreadyExists,
+        "access_key={} exists with another secret or scope, user or expiry time; revoke it first",
+        request.access_key);
   }
   log_info("imported access_key={}", request.access_key);
   co_return ChangeResponse{
@@ -168,7 +188,8 @@ Task<Result<ListKeysRequest::Response>> CatalogService::handle_request(
     ListKeysRequest /*request*/) {
   ListKeysRequest::Response response;
   for (const auto& [access_key, key] : context_.map.access_keys) {
-    response.keys.push_back({access_key, key.description, key.creation_time, key.scope});
+    response.keys.push_back(
+        {access_key, key.description, key.creation_time, key.scope, key.user, key.expiry_time});
   }
   co_return response;
 }

@@ -2,11 +2,12 @@
 
 #include "monitor/leader/history_verifier.h"
 #include "monitor/services/bucket_arrival_table.h"
+#include "protocol/identity_protocol.h"
 
 namespace dodeca {
 
-// The leader's handlers of the requests about buckets, access keys and settings. The caller has
-// confirmed the leadership.
+// The leader's handlers of the requests about buckets, users, access keys and settings. The caller
+// has confirmed the leadership.
 class CatalogService {
  public:
   CatalogService(LeaderContext& context, HistoryVerifier& verifier)
@@ -17,6 +18,7 @@ class CatalogService {
   Task<Result<EpochResponse>> handle_request(SetBucketCorsRequest request);
   Task<Result<EpochResponse>> handle_request(ChangeBucketRequest request);
   Task<Result<LeaderTime>> handle_request(GetLeaderTimeRequest request);
+  Task<Result<EpochResponse>> handle_request(ChangeIdentityRequest request);
   Task<Result<CreateKeyRequest::Response>> handle_request(CreateKeyRequest request);
   Task<Result<ChangeResponse>> handle_request(ImportKeyRequest request);
   Task<Result<ListKeysRequest::Response>> handle_request(ListKeysRequest request);
@@ -30,8 +32,11 @@ class CatalogService {
 
   // Waits for its turn among the requests of S3 clients. With `may_refuse`, it returns kOverloaded
   // instead of waiting for long.
-  Task<Result<Epoch>> commit_bucket_command(Command command, ChangeOrigin origin,
-                                            bool may_refuse = true);
+  Task<Result<Epoch>> commit_catalog_command(Command command, ChangeOrigin origin,
+                                             bool may_refuse = true);
+
+  // Adds the session secret of a user's key.
+  Task<Result<Epoch>> commit_key(command::CreateKey command, ChangeOrigin origin);
 
   Status admit_change(const ChangeBucketRequest::Change& change, const LeaderArrival& arrival);
 

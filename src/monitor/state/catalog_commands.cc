@@ -47,7 +47,9 @@ Status execute_command(CommandContext context, const command::CreateBucket& comm
     return make_error(ErrorCode::kFailedPrecondition, "the cluster has max_bucket_count={} buckets",
                       kMaxBucketCount);
   }
-  context.map.buckets[command.name] = {command.id, context.time};
+  Bucket& bucket = context.map.buckets[command.name] = {command.id, context.time};
+  if (context.map.identities.contains(make_user_identity(command.owner)))
+    bucket.owner = command.owner;
   return {};
 }
 
@@ -130,7 +132,13 @@ Status execute_command(CommandContext context, const command::SetBucketCors& com
   return {};
 }
 
+Status execute_command(CommandContext context, const command::ChangeIdentity& command) {
+  return apply_identity_change(command.change, context.time, context.map);
+}
+
 Status execute_command(CommandContext context, const command::CreateKey& command) {
+  if (!command.user.empty() && !context.map.identities.contains(make_user_identity(command.user)))
+    return make_error(ErrorCode::kNotFound, "user={} does not exist", command.user);
   if (command.scope.buckets.size() > kMaxBucketsPerKey) {
     return make_error(ErrorCode::kInvalidArgument, "bucket_count={} of a key exceeds max_count={}",
                       command.scope.buckets.size(), kMaxBucketsPerKey);
@@ -144,8 +152,9 @@ Status execute_command(CommandContext context, const command::CreateKey& command
     return make_error(ErrorCode::kFailedPrecondition, "the cluster has max_key_count={} keys",
                       kMaxKeyCount);
   }
-  context.map.access_keys[command.access_key] = {command.secret, command.description, context.time,
-                                                 command.scope};
+  context.map.access_keys[command.access_key] = {
+      command.secret, command.description, context.time,          command.scope,
+      command.user,   command.expiry_time, command.session_secret};
   return {};
 }
 

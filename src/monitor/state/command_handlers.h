@@ -78,6 +78,7 @@ Status execute_command(CommandContext context, const command::DeleteBucket& comm
 Status execute_command(CommandContext context, const command::SetBucketCors& command);
 Status execute_command(CommandContext context, const command::SetBucketConfiguration& command);
 Status execute_command(CommandContext context, const command::SetBucketVersioning& command);
+Status execute_command(CommandContext context, const command::ChangeIdentity& command);
 Status execute_command(CommandContext context, const command::CreateKey& command);
 Status execute_command(CommandContext context, const command::RevokeKey& command);
 Status execute_command(CommandContext context, const command::SetSetting& command);

@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "map/admission.h"
+#include "map/identity_change.h"
 #include "map/planner.h"
 #include "monitor/state/monitor_state.h"
 #include "protocol/admin_protocol.h"
@@ -127,12 +128,16 @@ struct AcceptLoss {
 struct CreateBucket {
   std::string name;
   BucketId id{};
+  std::string owner;
 };
 struct CreateKey {
   std::string access_key;
   std::string secret;
   std::string description;
   KeyScope scope;
+  std::string user;
+  std::optional<WallTime> expiry_time;
+  std::string session_secret;
 };
 // The SetBucketConfiguration of kFeatureVersion3.
 struct SetBucketCors {
@@ -202,22 +207,24 @@ struct SetBucketVersioning {
   std::optional<bool> is_enabled;
   std::optional<DefaultRetention> object_lock;
 };
+struct ChangeIdentity {
+  IdentityChange change;
+};
 
 }  // namespace command
 
-using Command =
-    std::variant<command::RegisterNode, command::SetLiveness, command::ReportGroups,
-                 command::ReportUsage, command::MarkOut, command::ChangeNode, command::BeginLease,
-                 command::FinishBarrier, command::ExtendLeases, command::ReleaseLeases,
-                 command::ExpireLease, command::InitializePlacement, command::PlanMoves,
-                 command::SetRebalanceState, command::SetThrottle, command::SwitchSlot,
-                 command::SwitchBack, command::RebuildSlot, command::ReleaseSlot,
-                 command::CreateBucket, command::CreateKey, command::RevokeKey, command::SetSetting,
-                 command::AdvanceWriteHorizon, command::CommitCheckpoint, command::DeleteBucket,
-                 command::SetBucketCors, command::AdvanceEpochAges, command::AnnounceMonitorChange,
-                 command::RaiseFeatureVersion, command::RenameRack, command::AcceptLoss,
-                 command::AdvanceEarlyHorizon, command::SetReservedMonitor,
-                 command::SetBucketConfiguration, command::SetBucketVersioning>;
+using Command = std::variant<
+    command::RegisterNode, command::SetLiveness, command::ReportGroups, command::ReportUsage,
+    command::MarkOut, command::ChangeNode, command::BeginLease, command::FinishBarrier,
+    command::ExtendLeases, command::ReleaseLeases, command::ExpireLease,
+    command::InitializePlacement, command::PlanMoves, command::SetRebalanceState,
+    command::SetThrottle, command::SwitchSlot, command::SwitchBack, command::RebuildSlot,
+    command::ReleaseSlot, command::CreateBucket, command::CreateKey, command::RevokeKey,
+    command::SetSetting, command::AdvanceWriteHorizon, command::CommitCheckpoint,
+    command::DeleteBucket, command::SetBucketCors, command::AdvanceEpochAges,
+    command::AnnounceMonitorChange, command::RaiseFeatureVersion, command::RenameRack,
+    command::AcceptLoss, command::AdvanceEarlyHorizon, command::SetReservedMonitor,
+    command::SetBucketConfiguration, command::SetBucketVersioning, command::ChangeIdentity>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {

@@ -80,6 +80,7 @@ class EventRecorder {
     compare_header();
     compare_buckets();
     compare_entries(&ClusterMap::access_keys, "KEY_CREATED", "KEY_REVOKED", batch_.origin);
+    compare_identities();
   }
 
   void compare_throttle(std::uint64_t previous_rate) {
@@ -223,6 +224,14 @@ class EventRecorder {
       return;
     add_event(fmt::format("BUCKET_{}_CHANGED", boost::to_upper_copy(std::string(section_name))),
               bucket_name, "", batch_.origin);
+  }
+
+  void compare_identities() {
+    compare_entries(&ClusterMap::identities, "IDENTITY_CREATED", "IDENTITY_DELETED", batch_.origin);
+    for (const auto& [name, identity] : map_.identities) {
+      if (identity.revision == map_.epoch && previous_map_.identities.contains(name))
+        add_event("IDENTITY_CHANGED", name, "", batch_.origin);
+    }
   }
 
   void compare_header() {

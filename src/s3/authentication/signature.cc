@@ -21,6 +21,7 @@ S3Failure make_unsupported_scheme_error() {
 }
 
 S3Result<Authorization> parse_header_authorization(const HttpRequest& http, std::string_view fields,
+                                                   std::optional<std::string_view> payload_hash,
                                                    WallSeconds now) {
   if (take_token(fields, ' ') != kSignatureAlgorithm) return make_unsupported_scheme_error();
   Authorization authorization;
@@ -52,7 +53,6 @@ S3Result<Authorization> parse_header_authorization(const HttpRequest& http, std:
          {"MaxAllowedSkewMilliseconds", kMaxClockSkew / 1ms}});
   }
 
-  const std::optional<std::string_view> payload_hash = http.find_header("x-amz-content-sha256");
   if (!payload_hash) return make_s3_error(kInvalidRequest, "x-amz-content-sha256 is required");
   authorization.payload_hash = *payload_hash;
   return authorization;
@@ -210,9 +210,10 @@ S3Status validate_scope(const Authorization& authorization, std::string_view reg
   std::string_view scope = authorization.scope;
   const std::string_view signed_date = take_token(scope, '/');
   const std::string_view signed_region = take_token(scope, '/');
-  if (signed_date != date || scope != "s3/aws4_request") {
-    return make_s3_error(code, "credential scope={} must be {}/{}/s3/aws4_request",
-                         authorization.scope, date, region);
+  if (signed_date != date || take_token(scope, '/') != authorization.service ||
+      scope != "aws4_request") {
+    return make_s3_error(code, "credential scope={} must be {}/{}/{}/aws4_request",
+                         authorization.scope, date, region, authorization.service);
   }
   // A client without a configured region signs for the default one.
   if (signed_region == region || signed_region == kDefaultRegion) return {};
@@ -236,7 +237,9 @@ S3Result<Authorization> parse_authorization(const S3Request& request, std::strin
   }
   if (request.query_signature_v2) return parse_authorization_v2(request, truncate_to_seconds(now));
   S3Result<Authorization> authorization =
-      header ? parse_header_authorization(request.http, *header, truncate_to_seconds(now))
+      header ? parse_header_authorization(request.http, *header,
+                                          request.http.find_header("x-amz-content-sha256"),
+                                          truncate_to_seconds(now))
              : parse_query_authorization(request, truncate_to_seconds(now));
   DODECA_RETURN_IF_ERROR(authorization);
   // Only the empty region distinguishes it from an object in the bucket "minio".
@@ -244,6 +247,21 @@ S3Result<Authorization> parse_authorization(const S3Request& request, std::strin
       authorization->scope.ends_with("//s3/aws4_request"))
     return make_s3_error(kNotImplemented,
                          "MinIO's admin API is not implemented; use the dodeca command");
+  DODECA_RETURN_IF_ERROR(validate_fields(*authorization, region));
+  DODECA_RETURN_IF_ERROR(validate_signed_headers(request.http, authorization->signed_headers));
+  return authorization;
+}
+
+S3Result<Authorization> parse_identity_authorization(const S3Request& request,
+                                                     std::string_view payload_hash,
+                                                     std::string_view region, WallTime now) {
+  const std::optional<std::string_view> header = request.http.find_header("authorization");
+  if (!header || request.is_presigned())
+    return make_s3_error(kAccessDenied, "the request has no signature in its header");
+  S3Result<Authorization> authorization =
+      parse_header_authorization(request.http, *header, payload_hash, truncate_to_seconds(now));
+  DODECA_RETURN_IF_ERROR(authorization);
+  authorization->service = authorization->scope.ends_with("/iam/aws4_request") ? "iam" : "sts";
   DODECA_RETURN_IF_ERROR(validate_fields(*authorization, region));
   DODECA_RETURN_IF_ERROR(validate_signed_headers(request.http, authorization->signed_headers));
   return authorization;

@@ -13,6 +13,7 @@ namespace dodeca::s3 {
 inline constexpr std::chrono::seconds kMaxClockSkew = 15min;
 inline constexpr std::chrono::seconds kMaxPresignedLifetime = 7 * 24h;
 inline constexpr std::string_view kSignatureAlgorithm = "AWS4-HMAC-SHA256";
+inline constexpr std::string_view kSessionTokenHeader = "x-amz-security-token";
 inline constexpr std::string_view kUnsignedPayload = "UNSIGNED-PAYLOAD";
 
 // What a request states about its signature. The views refer to the request.
@@ -24,6 +25,7 @@ struct Authorization {
   std::string_view signed_headers;
   std::string_view signature;
   std::string_view payload_hash;
+  std::string_view service = "s3";
 };
 
 inline bool is_signed(const S3Request& request) {
@@ -34,6 +36,11 @@ inline bool is_signed(const S3Request& request) {
 // x-amz-* headers are signed.
 S3Result<Authorization> parse_authorization(const S3Request& request, std::string_view region,
                                             WallTime now);
+
+// The same for a request to IAM or STS, whose body has the SHA-256 `payload_hash`, in hexadecimal.
+S3Result<Authorization> parse_identity_authorization(const S3Request& request,
+                                                     std::string_view payload_hash,
+                                                     std::string_view region, WallTime now);
 
 // Returns the access key id that the request states, also if parse_authorization rejects it.
 std::string_view find_access_key_id(const S3Request& request);

@@ -16,6 +16,11 @@ struct Principal {
   std::shared_ptr<const Policy> policy;
   // If set, it must also allow a request.
   std::shared_ptr<const Policy> session_policy;
+  std::string user;  // The owner of the key, also in a session. Its limits apply.
+  std::string session_name;
+  // Of `user`. 0 for no limit.
+  std::uint64_t requests_per_second = 0;
+  std::uint64_t bytes_per_second = 0;
 };
 
 }  // namespace dodeca::s3

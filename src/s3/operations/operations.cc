@@ -10,10 +10,6 @@ constexpr Duration kMaxBucketWriteAge = 2s;
 
 }  // namespace
 
-ChangeOrigin OperationContext::get_origin() const {
-  return {fmt::format("{}@{}", record.access_key_id, format_ip_address(record.origin.address))};
-}
-
 S3Status OperationContext::check_client_waits() const {
   DODECA_RETURN_IF_ERROR(requester.check_connection());
   return {};

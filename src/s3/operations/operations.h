@@ -31,6 +31,7 @@ struct XmlBodyOptions {
 };
 
 class Authorizer;
+class BytePacer;
 class FormUpload;
 
 // A request that has passed Authorizer::authorize_route.
@@ -38,7 +39,7 @@ struct OperationContext {
   ObjectKey get_object_key() const { return {bucket_id, request.key}; }
   ObjectClient& get_object_client() const { return backend.get_object_client(); }
   // For the event of a change of a bucket.
-  ChangeOrigin get_origin() const;
+  ChangeOrigin get_origin() const { return record.get_change_origin(); }
   // Fails for a write whose client has timed out: it may have repeated the write and gone on.
   S3Status check_client_waits() const;
   // Precedes a change of a bucket, so that a wait for the monitors ends with a check of the client.
@@ -63,7 +64,8 @@ struct OperationContext {
   SignatureChain signatures;
   const KeyScope& key_scope;  // Of `access`.
   Authorizer& access;
-  BucketId bucket_id{};  // Set if the route requires an existing bucket.
+  const BytePacer& pacer;  // An operation paces what it writes, and the service the response.
+  BucketId bucket_id{};    // Set if the route requires an existing bucket.
   MemoryBudget::Reservation reservation;
   FormUpload* form = nullptr;  // Set if `request` stands for a form upload.
 };

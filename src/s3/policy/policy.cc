@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "http/text.h"
+#include "map/identity_change.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -54,8 +55,13 @@ Verdict evaluate_policy(const Policy& policy, const PolicyRequest& request) {
   return verdict;
 }
 
+std::optional<std::string_view> parse_iam_arn(std::string_view arn) {
+  if (consume_prefix(arn, make_iam_arn("")) || consume_prefix(arn, "arn:aws:iam:::")) return arn;
+  return std::nullopt;
+}
+
 std::string_view get_user_name(std::string_view principal) {
-  return consume_prefix(principal, "user/") ? principal : std::string_view();
+  return consume_prefix(principal, kUserPrefix) ? principal : std::string_view();
 }
 
 }  // namespace dodeca::s3

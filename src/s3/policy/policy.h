@@ -53,6 +53,8 @@ struct Verdict {
 
 Verdict evaluate_policy(const Policy& policy, const PolicyRequest& request);
 
+// Returns the rest of an IAM ARN of this cluster. The account may be omitted.
+std::optional<std::string_view> parse_iam_arn(std::string_view arn);
 // Returns the NAME of "user/NAME", and nothing for another principal.
 std::string_view get_user_name(std::string_view principal);
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "http/text.h"
+#include "map/identity_change.h"
 #include "s3/policy/action_names.h"
 
 namespace dodeca::s3 {
@@ -85,17 +86,11 @@ Result<Json> select_member(const Json& statement, const std::string& name,
   return statement.at(element.is_negated ? "Not" + name : name);
 }
 
-// Returns the rest of an IAM ARN of this cluster. The account may be omitted.
-std::optional<std::string_view> parse_iam_arn(std::string_view arn) {
-  if (consume_prefix(arn, make_iam_arn("")) || consume_prefix(arn, "arn:aws:iam:::")) return arn;
-  return std::nullopt;
-}
-
 Status add_principal(const std::string& arn, Statement& statement) {
   const std::string_view name =
       arn == kAccountId ? kRootPrincipal : parse_iam_arn(arn).value_or("");
-  const bool is_identity = (name.starts_with("user/") || name.starts_with("role/")) &&
-                           name.find_first_of("*?/", 5) == name.npos;
+  const bool is_identity = (name.starts_with(kUserPrefix) || name.starts_with(kRolePrefix)) &&
+                           validate_identity_name("", name.substr(name.find('/') + 1));
   if (arn == "*" || name == kRootPrincipal || is_identity) {
     statement.principals.entries.emplace_back(arn == "*" ? "*" : name);
     return {};

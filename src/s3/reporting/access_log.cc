@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "http/dates.h"
+#include "s3/authorization/principal.h"
 #include "s3/request/object_metadata.h"
 
 namespace dodeca::s3 {
@@ -39,6 +40,8 @@ Line describe_request(const AccessRecord& record, std::string_view operation,
   set_text(line, "forwarded_for", record.http.find_header("x-forwarded-for").value_or(""));
   set_text(line, "access_key", record.access_key_id);
   line["authenticated"] = record.is_authenticated;
+  set_text(line, "user", record.user);
+  set_text(line, "session", record.session);
   set_text(line, "method", record.http.method);
   set_text(line, "operation", operation);
   if (record.request != nullptr) set_text(line, "bucket", record.request->bucket);
@@ -47,6 +50,17 @@ Line describe_request(const AccessRecord& record, std::string_view operation,
 }
 
 }  // namespace
+
+void AccessRecord::set_principal(const Principal& principal) {
+  is_authenticated = true;
+  user = principal.user;
+  if (!principal.session_name.empty())
+    session = fmt::format("{}/{}", principal.name, principal.session_name);
+}
+
+ChangeOrigin AccessRecord::get_change_origin() const {
+  return {fmt::format("{}@{}", access_key_id, format_ip_address(origin.address))};
+}
 
 void AccessRecord::add_response(const HttpResponse& response, std::string_view error_code) const {
   if (log == nullptr) return;

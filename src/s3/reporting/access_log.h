@@ -2,10 +2,13 @@
 
 // The lines of the access log: one JSON object per request, and one per key of a DeleteObjects.
 
+#include "protocol/cluster_event.h"
 #include "s3/request/request_origin.h"
 #include "s3/request/s3_request.h"
 
 namespace dodeca::s3 {
+
+struct Principal;
 
 class AccessLog {
  public:
@@ -20,6 +23,10 @@ struct AccessRecord {
   // Both do nothing without a log. `error_code` is empty for a success.
   void add_response(const HttpResponse& response, std::string_view error_code) const;
   void add_deletion(std::string_view key, const S3Status& status) const;
+  // For the event of a change of the map.
+  ChangeOrigin get_change_origin() const;
+  // Call when the signature has matched.
+  void set_principal(const Principal& principal);
 
   AccessLog* log = nullptr;
   Runtime& runtime;
@@ -31,7 +38,10 @@ struct AccessRecord {
   const S3Request* request = nullptr;  // Null if the target is invalid.
   std::string_view access_key_id;      // As the request states it.
   bool is_authenticated = false;
-  std::string_view operation;  // Empty if the request selects none.
+  bool is_rate_limited = false;  // Its 503 is no failure of the cluster.
+  std::string user;              // See Principal.
+  std::string session;           // "role/ROLE/NAME"
+  std::string_view operation;    // Empty if the request selects none.
 };
 
 // Returns the line that stands for `line_count` lines that the log has dropped.

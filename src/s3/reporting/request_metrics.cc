@@ -30,15 +30,17 @@ std::uint64_t get_body_bytes(const HttpRequest& request, const HttpResponse& res
 
 }  // namespace
 
-void count_request(const S3Request& request, const HttpResponse& response, Duration latency,
-                   TrafficMeter& meter) {
+void count_request(const S3Request& request, const HttpResponse& response, bool is_rate_limited,
+                   Duration latency, TrafficMeter& meter) {
   const std::uint64_t body_bytes = get_body_bytes(request.http, response);
+  constexpr int kTooManyRequests = 429;
+  const int status = is_rate_limited ? kTooManyRequests : response.status;
   RequestStatistics& statistics =
-      meter.select_statistics(classify_request(request, response.status, body_bytes));
+      meter.select_statistics(classify_request(request, status, body_bytes));
   statistics.latency.add_sample(latency);
-  if (is_client_error(response.status)) {
+  if (is_client_error(status)) {
     ++statistics.client_error_count;
-  } else if (response.status >= 500) {
+  } else if (status >= 500) {
     ++statistics.server_error_count;
   } else {
     statistics.body_bytes += body_bytes;

@@ -110,6 +110,8 @@ XmlWriter::XmlWriter(std::string_view root_name, Namespace root_namespace)
     : output_(fmt::format("{}<{}{}>", kXmlDeclaration, root_name,
                           root_namespace == Namespace::kS3
                               ? R"( xmlns="http://s3.amazonaws.com/doc/2006-03-01/")"
+                          : root_namespace == Namespace::kSts
+                              ? R"( xmlns="https://sts.amazonaws.com/doc/2011-06-15/")"
                               : "")),
       open_names_{root_name} {}
 

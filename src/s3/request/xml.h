@@ -25,7 +25,7 @@ bool is_xml_text(std::string_view text);
 // Writes a document in one pass. Element names must outlive the writer.
 class XmlWriter {
  public:
-  enum class Namespace { kS3, kNone };
+  enum class Namespace { kS3, kSts, kNone };
 
   explicit XmlWriter(std::string_view root_name, Namespace root_namespace = Namespace::kS3);
 

@@ -11,8 +11,8 @@ namespace {
 
 // Each prefix covers a family, with the members that S3 adds later.
 constexpr auto kFeatureHeaderPrefixes = std::to_array<std::string_view>(
-    {"x-amz-expected-bucket-owner", "x-amz-s3session-token", "x-amz-security-token",
-     "x-amz-server-side-encryption", "x-amz-source-expected-bucket-owner"});
+    {"x-amz-expected-bucket-owner", "x-amz-s3session-token", "x-amz-server-side-encryption",
+     "x-amz-source-expected-bucket-owner"});
 
 constexpr auto kWriteFeatureHeaderPrefixes = std::to_array<std::string_view>(
     {"content-range", "if-match", "if-none-match", "if-unmodified-since", "x-amz-bucket-",

@@ -90,8 +90,8 @@ Task<Status> MemoryBackend::refresh_map() {
   co_return {};
 }
 
-Task<Status> MemoryBackend::create_bucket(std::string name, ChangeOrigin /*origin*/,
-                                          const Requester* /*requester*/) {
+Task<Status> MemoryBackend::create_bucket(std::string name, std::string /*owner*/,
+                                          ChangeOrigin /*origin*/, const Requester* /*requester*/) {
   if (before_monitor_request) co_await before_monitor_request();
   DODECA_CO_RETURN_IF_ERROR(monitor_status);
   const Bucket bucket{

@@ -13,7 +13,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
 
   MapPointer get_map() override { return local_map_; }
   Task<Status> refresh_map() override;
-  Task<Status> create_bucket(std::string name, ChangeOrigin origin,
+  Task<Status> create_bucket(std::string name, std::string owner, ChangeOrigin origin,
                              const Requester* requester) override;
   Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin, Requester* requester) override;
   Task<Result<ListPage>> list_objects(ListQuery query) override;

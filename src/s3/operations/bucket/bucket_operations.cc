@@ -104,8 +104,8 @@ OperationTask create_bucket(OperationContext& context) {
   if (!is_existing) {
     Status status = co_await context.wait_for_leader();
     if (status)
-      status =
-          co_await context.backend.create_bucket(name, context.get_origin(), &context.requester);
+      status = co_await context.backend.create_bucket(name, context.access.get_principal().user,
+                                                      context.get_origin(), &context.requester);
     is_existing = has_error_code(status, ErrorCode::kAlreadyExists);
     if (has_error_code(status, ErrorCode::kFailedPrecondition)) {
       co_return add_elements(make_s3_error(kTooManyBuckets, "{}", status.error().message),

@@ -4,6 +4,7 @@
 #include "s3/abandonment/keep_alive.h"
 #include "s3/authorization/authorizer.h"
 #include "s3/checksum/checksum_headers.h"
+#include "s3/limits/rate_limiter.h"
 #include "s3/operations/multipart/multipart_request.h"
 #include "s3/request/object_metadata.h"
 #include "s3/request/preconditions.h"
@@ -84,16 +85,17 @@ Task<S3Status> reserve_copy_buffers(OperationContext& context, ObjectReader& rea
 }
 
 // `writer` may be null.
-Task<Status> copy_bytes(Runtime& runtime, ObjectReader& reader, ObjectWriter* writer,
+Task<Status> copy_bytes(OperationContext& context, ObjectReader& reader, ObjectWriter* writer,
                         ObjectHasher& hasher) {
   for (std::size_t hashed_size = 0;;) {
     Result<BufferChain> buffers = co_await reader.read_next();
     DODECA_CO_RETURN_IF_ERROR(buffers);
     if (buffers->empty()) co_return {};
+    if (context.pacer.is_active()) co_await context.pacer.pace_bytes(get_total_size(*buffers));
     for (Buffer& buffer : *buffers) {
       if (hashed_size >= kMaxHashedSizePerTurn) {
         hashed_size = 0;
-        co_await runtime.yield_to_event_loop();
+        co_await context.runtime.yield_to_event_loop();
       }
       hashed_size += buffer.size();
       hasher.update(buffer.get_view());
@@ -170,7 +172,7 @@ OperationTask revise_metadata(OperationContext& context, ObjectReader& reader,
     if (checksum.value_or(Checksum()).algorithm != algorithm) {
       DODECA_CO_RETURN_IF_ERROR(co_await reserve_copy_buffers(context, reader));
       ObjectHasher hasher(algorithm);
-      DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context.runtime, reader, nullptr, hasher));
+      DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context, reader, nullptr, hasher));
       checksum = hasher.finish().checksum;
     }
   }
@@ -199,7 +201,7 @@ OperationTask store_copy(OperationContext& context, ObjectReader& reader, Object
       std::move(key), is_part ? nullptr : conditions.make_condition(), &context.requester);
   stripe_buffer.select_layout(*writer);
   ObjectHasher hasher(algorithm);
-  DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context.runtime, reader, writer.get(), hasher));
+  DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context, reader, writer.get(), hasher));
   DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   ObjectAttributes attributes =
       make_attributes(hasher.finish(), std::move(metadata), context.runtime.get_wall_time());

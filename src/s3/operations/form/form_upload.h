@@ -21,6 +21,10 @@ class FormUpload final : public RequestBody {
 
   // In base64, as it is signed.
   std::string_view get_policy() const { return get_field("policy"); }
+  std::optional<std::string_view> find_session_token() const {
+    const std::string_view token = get_field(kSessionTokenHeader);
+    return token.empty() ? std::nullopt : std::optional(token);
+  }
   const SizeRange& get_size_range() const { return size_range_; }
   Task<HttpResult<Buffer>> read_next() override;
   // Reads the form after the end of the file. Fails if it has a second one.

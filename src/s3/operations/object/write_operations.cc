@@ -1,3 +1,4 @@
+#include "s3/limits/rate_limiter.h"
 #include "s3/operations/form/form_upload.h"
 #include "s3/operations/multipart/multipart_operations.h"
 #include "s3/operations/multipart/multipart_request.h"
@@ -40,6 +41,7 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
     S3Result<Buffer> bytes = co_await payload->read_next();
     DODECA_CO_RETURN_IF_ERROR(bytes);
     if (bytes->empty()) break;
+    if (context.pacer.is_active()) co_await context.pacer.pace_bytes(bytes->size());
     DODECA_CO_RETURN_IF_ERROR(co_await writer->append(std::move(*bytes)));
   }
   if (context.form != nullptr)

@@ -53,8 +53,7 @@ OperationTask get_bucket_policy(OperationContext& context) {
 OperationTask put_bucket_policy(OperationContext& context) {
   const S3Result<std::string> body = co_await context.read_body(kMaxPolicySize);
   DODECA_CO_RETURN_IF_ERROR(body);
-  std::string_view text = *body;
-  consume_prefix(text, "\xEF\xBB\xBF");  // Clients could not parse a response with this mark.
+  const std::string_view text = remove_byte_order_mark(*body);
   const std::string& bucket = context.request.bucket;
   const Result<Policy> policy = parse_policy(text, PolicyKind::kBucket, bucket);
   if (!policy) co_return S3Failure(S3Error(kMalformedPolicy, policy.error().message));

@@ -1,0 +1,45 @@
+#pragma once
+
+// Users and roles.
+
+#include "common/result.h"
+#include "map/cluster_map.h"
+
+namespace dodeca {
+
+// The names in ClusterMap::identities begin with one of these.
+inline constexpr std::string_view kUserPrefix = "user/";
+inline constexpr std::string_view kRolePrefix = "role/";
+
+inline std::string make_user_identity(std::string_view user) {
+  return fmt::format("{}{}", kUserPrefix, user);
+}
+
+// The names in Identity::limits.
+inline constexpr const char* kRequestRateLimit = "requests_per_second";
+inline constexpr const char* kByteRateLimit = "bytes_per_second";
+
+// Returns 0 if there is no such limit.
+inline std::uint64_t get_limit(const Identity& identity, const char* name) {
+  const auto entry = identity.limits.find(name);
+  return entry == identity.limits.end() ? 0 : entry->second;
+}
+
+// Replaces an identity as a whole, unless it has changed since the caller read it. A delayed
+// request therefore undoes no later one.
+struct IdentityChange {
+  std::string name;
+  std::uint64_t id = 0;
+  Epoch base_revision = 0;        // 0 for a new identity.
+  std::optional<Identity> value;  // Absent to delete it. Only its policies and limits are used.
+};
+
+// Accepts the names of users, roles, policies and sessions that AWS accepts.
+Status validate_identity_name(std::string_view parameter, std::string_view name);
+// Returns kInvalidArgument if `change` would exceed a size limit in `map`.
+Status check_identity_limits(const IdentityChange& change, const ClusterMap& map);
+// Succeeds if `change` has already taken effect. Returns kAlreadyExists if the identity differs
+// from its base, and kFailedPrecondition for the deletion of a user that has a key.
+Status apply_identity_change(const IdentityChange& change, WallTime time, ClusterMap& map);
+
+}  // namespace dodeca

@@ -1,0 +1,101 @@
+// The cases of users and sessions that need a controlled clock or map.
+
+#include "gateway_fixture.h"
+#include "map/identity_change.h"
+
+namespace dodeca::s3 {
+namespace {
+
+constexpr const char* kAllowAll =
+    R"({"Statement": {"Effect": "Allow", "Action": "*", "Resource": "*"}})";
+
+class UserTest : public ManyConnectionsFixture {
+ protected:
+  UserTest() {
+    put_object("key", "content");
+    ClusterMap& map = backend_.committed_map;
+    map.identities["user/ann"] = {.id = 1, .policies = {{"all", kAllowAll}}};
+    map.identities["role/reader"] = {.id = 2, .policies = {{"all", kAllowAll}}};
+    map.access_keys["ANN"] = {.secret = kSecretKey, .user = "ann", .session_secret = "hidden"};
+  }
+
+  void refresh_map() { ASSERT_TRUE(simulator_.run_task(server_process_, backend_.refresh_map())); }
+  Request make_session_request(const Session& session) {
+    const std::string token = encode_session_token(session);
+    return {.method = "GET",
+            .target = "/bucket/key",
+            .headers = {{"x-amz-security-token", token}},
+            .secret = derive_session_secret(token, backend_.committed_map.access_keys["ANN"]),
+            .access_key_id = session.get_access_key_id()};
+  }
+
+  const Session session_{7, "ANN", "role/reader", 2, "name", kExampleTime + 1h};
+};
+
+TEST_F(UserTest, SessionEndsAtItsExpiryTime) {
+  simulator_.run_for(59min);
+  EXPECT_EQ(get_outcome(make_session_request(session_)), "200");
+  simulator_.run_for(1min);
+  EXPECT_EQ(get_outcome(make_session_request(session_)), "400 ExpiredToken");
+}
+
+TEST_F(UserTest, SessionEndsWithItsRole) {
+  backend_.committed_map.identities["role/reader"].id = 3;
+  EXPECT_EQ(get_outcome(make_session_request(session_)), "403 InvalidAccessKeyId");
+}
+
+TEST_F(UserTest, HolderOfAKeyCannotMakeASession) {
+  Session session = session_;
+  session.expiry_time += 24h;
+  Request request = make_session_request(session_);
+  request.headers = make_session_request(session).headers;
+  EXPECT_EQ(get_outcome(request), "403 SignatureDoesNotMatch");
+  // A key of the account has an empty session_secret.
+  session.source_key_id = kAccessKeyId;
+  request.headers = make_session_request(session).headers;
+  request.secret = derive_session_secret(encode_session_token(session), {});
+  EXPECT_EQ(get_outcome(request), "403 InvalidAccessKeyId");
+  request.headers["x-amz-security-token"] = "a";
+  EXPECT_EQ(get_outcome(request), "400 InvalidToken");
+}
+
+TEST_F(UserTest, RequestRateDelaysAndThenRefusesOnlyItsUser) {
+  backend_.committed_map.identities["user/ann"].limits[kRequestRateLimit] = 10;
+  refresh_map();
+  const TimePoint start_time = server_process_.get_time();
+  for (int index = 0; index < 50; ++index)
+    start_request(index % 2 == 0
+                      ? make_session_request(session_)
+                      : Request{.method = "GET", .target = "/bucket/key", .access_key_id = "ANN"});
+  EXPECT_EQ(get_content("key"), "content");
+  EXPECT_LT(server_process_.get_time() - start_time, 200ms);
+  std::map<std::string, int> counts;
+  for (TestConnection& connection : connections_)
+    ++counts[connection.read_response().get_outcome()];
+  EXPECT_NEAR(counts["200"], 20, 2);
+  EXPECT_EQ(counts["200"] + counts["503 SlowDown"], 50);
+  EXPECT_GT(server_process_.get_time() - start_time, 900ms);
+  const ClientTraffic traffic = service_.get_traffic_meter().get_total_traffic();
+  EXPECT_EQ(traffic.get_statistics(RequestClass::kRead).server_error_count, 0);
+}
+
+TEST(IdentityChangeTest, DelayedChangeUndoesNoLaterOne) {
+  ClusterMap map{.epoch = 5};
+  const auto apply_change = [&](const IdentityChange& change) {
+    ++map.epoch;
+    return apply_identity_change(change, {}, map).has_value();
+  };
+  const IdentityChange creation{"user/ann", 1, 0, Identity()};
+  EXPECT_TRUE(apply_change(creation) && apply_change(creation));
+  const IdentityChange grant{"user/ann", 1, 6, Identity{.policies = {{"all", kAllowAll}}}};
+  EXPECT_TRUE(apply_change(grant) && apply_change(grant));
+  EXPECT_TRUE(apply_change({"user/ann", 1, 8, Identity()}));
+  EXPECT_FALSE(apply_change(grant));
+  EXPECT_FALSE(apply_change({"user/ann", 1, 8}));
+  EXPECT_TRUE(apply_change({"user/ann", 1, 10}));
+  EXPECT_FALSE(apply_change(grant));
+  EXPECT_TRUE(map.identities.empty());
+}
+
+}  // namespace
+}  // namespace dodeca::s3
