@@ -12,6 +12,8 @@ constexpr std::size_t kMaxEntryCount = 16384;
 constexpr std::uint64_t kShortRunSize = 2 << 20;
 // A hard disk spends a tenth of such a run on its sync.
 constexpr std::uint64_t kLongRunSize = 16 << 20;
+// One long run is copied to the page cache while the disk writes another.
+constexpr std::size_t kMaxPendingRunCount = 2;
 // A later compaction reads an entry at once.
 constexpr RowIndex kMaxRowsPerEntry = 64;
 constexpr std::size_t kEntriesPerStep = 64;
@@ -21,6 +23,11 @@ std::uint64_t get_run_size(const StoreContext& context) {
   return context.slow_tier_time.has_clients() || context.log_directory_time.has_clients()
              ? kShortRunSize
              : kLongRunSize;
+}
+
+// A short run is written alone.
+std::size_t count_write_slots(std::uint64_t run_size) {
+  return run_size == kLongRunSize ? 1 : kMaxPendingRunCount;
 }
 
 void add_to_manifest(ColdManifest& manifest, const LogRecord& record, const Block& block) {
@@ -96,9 +103,9 @@ Task<Result<std::uint64_t>> ColdWriter::write_file(File& file, SegmentId segment
   std::uint64_t run_offset = 0;
   std::uint64_t end_offset = kFileHeaderSize;
   std::size_t source_count = 0;
-  // The disk writes one run while the next one is read.
   Status write_status;
-  TaskScope pending_write;
+  Semaphore write_slots(kMaxPendingRunCount);
+  TaskScope writes;
   for (const auto& [key, source] : sources) {
     if (++source_count % kEntriesPerStep == 0) co_await context_.runtime.yield_to_event_loop();
     const auto blocks = co_await context_.read_extents(source.record.shard,
@@ -110,30 +117,40 @@ Task<Result<std::uint64_t>> ColdWriter::write_file(File& file, SegmentId segment
           {reinterpret_cast<const char*>(make_block_prefix(block).data()), kBlockPrefixSize}));
       run.push_back(block.data);
       end_offset += kBlockPrefixSize + block.data.size();
-      if (end_offset < run_offset + get_run_size(context_)) continue;
-      co_await pending_write.join_all();
+      const std::uint64_t run_size = get_run_size(context_);
+      if (end_offset < run_offset + run_size) continue;
+      Semaphore::Permit permit = co_await write_slots.acquire(count_write_slots(run_size));
       DODECA_CO_RETURN_IF_ERROR(write_status);
-      pending_write.spawn(write_run(file, std::exchange(run_offset, end_offset),
-                                    std::exchange(run, {}), write_status));
+      writes.spawn(write_run(file, std::exchange(run_offset, end_offset), std::exchange(run, {}),
+                             std::move(permit), write_status));
     }
   }
   run.push_back(encode_cold_trailer(identity.disk_id, segment, end_offset, manifest));
   end_offset += run.back().size();
-  co_await pending_write.join_all();
-  if (write_status) co_await write_run(file, run_offset, std::move(run), write_status);
+  Semaphore::Permit permit =
+      co_await write_slots.acquire(count_write_slots(get_run_size(context_)));
+  if (write_status)
+    co_await write_run(file, run_offset, std::move(run), std::move(permit), write_status);
+  co_await writes.join_all();
   DODECA_CO_RETURN_IF_ERROR(write_status);
   co_return end_offset;
 }
 
-Task<> ColdWriter::write_run(File& file, std::uint64_t offset, BufferChain bytes, Status& status) {
+Task<> ColdWriter::write_run(File& file, std::uint64_t offset, BufferChain bytes,
+                             Semaphore::Permit /*permit*/, Status& status) {
   // In a nearly full fast directory, the writes of clients will soon wait for this one.
   const auto turn = co_await context_.slow_tier_time.acquire_turn(
       context_.is_log_nearly_full() ? WorkClass::kUrgent : WorkClass::kRepair);
   const TimePoint start_time = context_.runtime.get_time();
   // A data directory that completes no write is reported as stalled.
   const ReadTracker::PendingRead pending_write(context_.reads, start_time, 0);
-  status = co_await file.write(offset, std::move(bytes), Durability::kSynced);
-  if (status) context_.reads.record_completion(start_time, context_.runtime.get_time());
+  if (Status result = co_await file.write(offset, std::move(bytes), Durability::kSynced); !result) {
+    // Of two concurrent syncs, only one reports a failure. No later kNoSpace may hide another
+    // error.
+    if (status || has_error_code(status, ErrorCode::kNoSpace)) status = std::move(result);
+    co_return;
+  }
+  context_.reads.record_completion(start_time, context_.runtime.get_time());
 }
 
 Task<> ColdWriter::apply_entries(std::vector<ColdEntry> entries) {

@@ -28,7 +28,9 @@ class ColdWriter {
   // Returns the size of the file.
   Task<Result<std::uint64_t>> write_file(File& file, SegmentId segment, const Sources& sources,
                                          ColdManifest& manifest);
-  Task<> write_run(File& file, std::uint64_t offset, BufferChain bytes, Status& status);
+  // Changes `status` only on a failure.
+  Task<> write_run(File& file, std::uint64_t offset, BufferChain bytes, Semaphore::Permit permit,
+                   Status& status);
   Task<> apply_entries(std::vector<ColdEntry> entries);
 
   StoreContext& context_;
