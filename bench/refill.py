@@ -5,6 +5,7 @@ import json
 import re
 import subprocess
 import time
+from typing import Optional
 
 from harness.benchmark import (
     create_argument_parser,
@@ -13,7 +14,7 @@ from harness.benchmark import (
     start_benchmark_cluster,
 )
 from harness.cluster import JsonObject, LocalCluster
-from harness.disk_model import read_disk_counters, use_disk_model
+from harness.disk_model import DiskCounters, read_disk_counters, use_disk_model
 from harness.load import (
     WORKLOAD_DIRECTORY,
     LoadOptions,
@@ -25,7 +26,7 @@ from harness.load import (
 
 MIB = 1 << 20
 SWAPPED_NODE = "r07n01"
-POLL_INTERVAL_SECONDS = 0.05
+POLL_INTERVAL_SECONDS = 0.01
 # The demotion of the last blocks is over once the disks have been idle this long.
 IDLE_SECONDS = 1.5
 
@@ -34,8 +35,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = create_argument_parser("refill", __doc__, "--objects 20")
     parser.set_defaults(node_capacity="16GiB", no_gateway_cache=True)
     add = parser.add_argument
-    add("--objects", type=make_integer_parser(1), default=40, help="videos of 8 to 256 MiB")
-    add("--fast-capacity", default="1GiB", help="quota of each node's fast directory")
+    add("--objects", type=make_integer_parser(1), default=56, help="videos of 8 to 256 MiB")
+    add("--fast-capacity", default="4GiB", help="quota of each node's fast directory")
     add("--rate", type=make_integer_parser(0), default=8, help="ranges/s; 0 skips the load")
     add("--duration", type=make_integer_parser(1), default=20, help="seconds of each load")
     add("--seed", type=make_integer_parser(0), default=1, help="seed of the load")
@@ -69,25 +70,54 @@ def count_rebuilt_bytes(cluster: LocalCluster) -> int:
     return int(cluster.get_status()["traffic"]["rebuilt_bytes"])
 
 
+class TransferTimer:
+    """Times the transfers of some disks, from the first MiB to the end of the last one."""
+
+    def __init__(self, nodes: list[JsonObject]) -> None:
+        self._nodes = nodes
+        self._initial_counters = self._last_counters = read_disk_counters(nodes)
+        self.start_time: Optional[float] = None
+        self.end_time = time.monotonic()
+
+    def poll_counters(self) -> None:
+        counters = read_disk_counters(self._nodes)
+        change = counters - self._last_counters
+        if change.byte_count < MIB:
+            return
+        now = time.monotonic()
+        self._last_counters = counters
+        self.start_time = self.start_time or now
+        # The model counts a request when it is queued.
+        self.end_time = max(self.end_time, now) + change.busy_seconds / len(self._nodes)
+
+    def get_counters(self) -> DiskCounters:
+        return self._last_counters - self._initial_counters
+
+    def compute_megabytes_per_second(self, byte_count: float) -> float:
+        if self.start_time is None:
+            raise RuntimeError("no piece has left the flash; raise --objects")
+        return byte_count / (self.end_time - self.start_time) / 1e6
+
+
 def measure_refill(cluster: LocalCluster) -> None:
-    """The rate is that at which the bytes reach the hard disk, so the flash does not raise it."""
-    sources = list_nodes(cluster, is_swapped=False)
-    initial_counters, initial_bytes = read_disk_counters(sources), count_rebuilt_bytes(cluster)
+    """The flash buffers much of a short refill. A long one has the lower of the two rates."""
+    initial_bytes = count_rebuilt_bytes(cluster)
+    reads = TransferTimer(list_nodes(cluster, is_swapped=False))
     swap_disk(cluster)
     destinations = list_nodes(cluster, is_swapped=True)
-    samples = [(time.monotonic(), read_disk_counters(destinations).byte_count)]
-    while samples[-1][1] < MIB or time.monotonic() < samples[-1][0] + IDLE_SECONDS:
+    writes = TransferTimer(destinations)
+    while time.monotonic() < max(reads.end_time, writes.end_time) + IDLE_SECONDS or (
+        not cluster.has_all_pieces()
+    ):
         time.sleep(POLL_INTERVAL_SECONDS)
-        if (byte_count := read_disk_counters(destinations).byte_count) != samples[-1][1]:
-            samples.append((time.monotonic(), byte_count))
-    while not cluster.has_all_pieces():
-        time.sleep(POLL_INTERVAL_SECONDS)
-    wait_for_idle_disks(cluster)
-    samples = [sample for sample in samples if sample[1] >= MIB]
-    rate = (samples[-1][1] - samples[0][1]) / (samples[-1][0] - samples[0][0])
-    counters = read_disk_counters(sources) - initial_counters
+        reads.poll_counters()
+        writes.poll_counters()
+    counters = reads.get_counters()
     rebuilt_mib = (count_rebuilt_bytes(cluster) - initial_bytes) / MIB
-    print(f"Modelled: {rebuilt_mib:.0f} MiB were refilled at {rate / 1e6:.0f} MB/s. Per MiB, the"
+    write_rate = writes.compute_megabytes_per_second(writes.get_counters().byte_count)
+    print(f"Modelled: {rebuilt_mib:.0f} MiB were decoded at"
+          f" {reads.compute_megabytes_per_second(rebuilt_mib * MIB):.0f} MB/s, and reached the hard"
+          f" disk at {write_rate:.0f} MB/s. Per MiB, the"
           f" sources used {counters.busy_seconds * 1e3 / rebuilt_mib:.0f} ms of disk time for"
           f" {counters.seek_count / rebuilt_mib:.1f} seeks and"
           f" {counters.byte_count / MIB / rebuilt_mib:.1f} MiB, and the node received"
@@ -130,8 +160,12 @@ def run_benchmark() -> int:
         failure_count = count_failed_requests(preload_objects(cluster, options))
         wait_for_idle_disks(cluster)
         measure_refill(cluster)
-        for refills in (False, True) if arguments.rate else ():
-            failure_count += measure_ranges(cluster, options, arguments, refills)
+        if arguments.rate:
+            failure_count += measure_ranges(cluster, options, arguments, refills=False)
+            failure_count += measure_ranges(cluster, options, arguments, refills=True)
+            # The latency with a missing slot, but almost without the reads of its refill.
+            cluster.run_command("config", "set", "rebuild_bytes_per_second", "1MiB/s")
+            failure_count += measure_ranges(cluster, options, arguments, refills=True)
     return 1 if failure_count else 0
 
 
