@@ -39,6 +39,11 @@ Task<Result<Epoch>> send_version3_request(ClusterConnection& connection,
     co_return co_await send_request(connection, std::move(*creation), deadline);
   if (auto* deletion = std::get_if<DeleteBucketRequest>(&change))
     co_return co_await send_request(connection, std::move(*deletion), deadline);
+  if (std::holds_alternative<SetBucketVersioning>(change)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "versioning needs feature_version={}; run dodeca cluster upgrade",
+                         kFeatureVersion4);
+  }
   auto& [section, origin, is_revocation] = std::get<SetBucketConfiguration>(change);
   Result<std::vector<CorsRule>> rules = convert_to_version3_rules(section);
   DODECA_CO_RETURN_IF_ERROR(rules);
@@ -56,8 +61,10 @@ Task<Result<Epoch>> change_bucket(ClusterConnection& connection, ChangeBucketReq
   if (connection.get_map()->header.feature_version < kFeatureVersion4)
     co_return co_await send_version3_request(connection, std::move(change), deadline);
   const auto* setting = std::get_if<SetBucketConfiguration>(&change);
-  const Duration extra_time =
-      setting != nullptr && setting->is_revocation ? kMaxPersistenceTime : 0s;
+  const Duration extra_time = (setting != nullptr && setting->is_revocation) ||
+                                      std::holds_alternative<SetBucketVersioning>(change)
+                                  ? kMaxPersistenceTime
+                                  : 0s;
   ChangeBucketRequest request{std::move(change)};
   while (true) {
     if (requester != nullptr) {

@@ -20,13 +20,21 @@ Task<Result<Epoch>> run_step(ClusterConnection& connection, DeleteBucketRequest 
 
 Task<Status> check_empty(ClusterConnection& connection, BucketId bucket) {
   const auto client = ObjectClient::create(connection, {DeletionMarkPolicy::kIgnore});
-  const Result<ListPage> page = co_await list_objects(
-      connection, *client,
-      {.bucket = bucket, .max_entry_count = 1, .mark_policy = DeletionMarkPolicy::kIgnore});
-  DODECA_CO_RETURN_IF_ERROR(page);
-  if (page->entries.empty()) co_return Status{};
-  co_return make_error(ErrorCode::kFailedPrecondition, "bucket_id={} has objects",
-                       to_integer(bucket));
+  for (const KeyKind kind : {KeyKind::kObject, KeyKind::kVersion}) {
+    if (kind == KeyKind::kVersion && connection.get_map()->find_versioning(bucket) == nullptr)
+      break;
+    const Result<ListPage> page =
+        co_await list_objects(connection, *client,
+                              {.bucket = bucket,
+                               .max_entry_count = 1,
+                               .kind = kind,
+                               .mark_policy = DeletionMarkPolicy::kIgnore});
+    DODECA_CO_RETURN_IF_ERROR(page);
+    if (page->entries.empty()) continue;
+    co_return make_error(ErrorCode::kFailedPrecondition, "bucket_id={} has objects or versions",
+                         to_integer(bucket));
+  }
+  co_return Status{};
 }
 
 }  // namespace

@@ -137,7 +137,8 @@ class QuorumClient final : public ObjectClient {
   }
 
   bool must_wait_for_deletion(const ObjectKey& key) const {
-    return mark_policy_ == DeletionMarkPolicy::kWait && key.kind == KeyKind::kObject &&
+    return mark_policy_ == DeletionMarkPolicy::kWait &&
+           (key.kind == KeyKind::kObject || key.kind == KeyKind::kVersion) &&
            is_bucket_marked_or_deleted(*context_.connection.get_map(), key.bucket);
   }
 

@@ -36,13 +36,23 @@ struct SetBucketConfiguration {
   bool is_revocation = false;
 };
 
+// Returns kNotFound if the bucket is deleted, and kConditionFailed if object lock would be combined
+// with any other state than enabled versioning.
+struct SetBucketVersioning {
+  BucketId bucket{};
+  std::optional<bool> is_enabled;
+  std::optional<DefaultRetention> object_lock;  // Enables it, with this default.
+  ChangeOrigin origin;
+};
+
 // Returns kStaleEpoch if `arrival` is by the clock of another leader, kSuperseded if the change
 // could undo a later one of its bucket, and otherwise the errors of the change. Those of
 // SetBucketConfiguration are the errors of apply_section_change.
 struct ChangeBucketRequest {
   static constexpr MethodId kMethod = MethodId::kChangeBucket;
   using Response = EpochResponse;
-  using Change = std::variant<CreateBucketRequest, DeleteBucketRequest, SetBucketConfiguration>;
+  using Change = std::variant<CreateBucketRequest, DeleteBucketRequest, SetBucketConfiguration,
+                              SetBucketVersioning>;
 
   Change change;
   std::optional<LeaderArrival> arrival;  // Without it, the change follows all others.

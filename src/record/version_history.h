@@ -39,6 +39,14 @@ inline VersionId get_version_id(const VersionExtension& extension) {
   return extension.is_null_version ? kNullVersionId : extension.history_id.value_or(kNullVersionId);
 }
 
+// Returns the extension for a record that repeats `version` under another tag.
+inline VersionExtension make_explicit_extension(const Version& version) {
+  VersionExtension extension = *version.extension;
+  extension.is_null_version |= !extension.history_id;
+  extension.history_id = get_history_id(version);
+  return extension;
+}
+
 // Returns the kVersion key that `record` has besides its own, once its name has a history.
 inline std::optional<ObjectKey> find_version_key(const WriteRecord& record) {
   if (record.key.kind != KeyKind::kObject || !record.version ||

@@ -92,7 +92,9 @@ Status CatalogService::admit_change(const ChangeBucketRequest::Change& change,
     return arrivals_.admit_change(creation->name, arrival, context_.segment_id);
   if (const auto* setting = std::get_if<SetBucketConfiguration>(&change))
     return arrivals_.admit_change(setting->change.bucket_name, arrival, context_.segment_id);
-  const BucketId id = std::get<DeleteBucketRequest>(change).bucket;
+  const auto* versioning = std::get_if<SetBucketVersioning>(&change);
+  const BucketId id =
+      versioning != nullptr ? versioning->bucket : std::get<DeleteBucketRequest>(change).bucket;
   for (const auto& [name, bucket] : context_.map.buckets) {
     if (bucket.id == id) return arrivals_.admit_change(name, arrival, context_.segment_id);
   }
@@ -114,6 +116,15 @@ Task<Result<EpochResponse>> CatalogService::handle_request(ChangeBucketRequest r
   if (auto* deletion = std::get_if<DeleteBucketRequest>(&request.change)) {
     DODECA_CO_RETURN_IF_ERROR(co_await handle_request(std::move(*deletion)));
     co_return EpochResponse{context_.map.epoch};
+  }
+  if (auto* change = std::get_if<SetBucketVersioning>(&request.change)) {
+    const Result<Epoch> epoch = co_await commit_bucket_command(
+        command::SetBucketVersioning{change->bucket, change->is_enabled, change->object_lock},
+        change->origin);
+    DODECA_CO_RETURN_IF_ERROR(epoch);
+    // A recovery of the monitors must not end the protection.
+    DODECA_CO_RETURN_IF_ERROR(co_await verifier_.persist_map_on_nodes());
+    co_return EpochResponse{*epoch};
   }
   auto& setting = std::get<SetBucketConfiguration>(request.change);
   const Result<Epoch> epoch = co_await commit_catalog_command(

@@ -201,7 +201,7 @@ struct SetBucketConfiguration {
   SectionChange change;
 };
 
-// From kFeatureVersion4. See SetBucketVersioningRequest.
+// From kFeatureVersion4. See protocol/bucket_protocol.h.
 struct SetBucketVersioning {
   BucketId bucket{};
   std::optional<bool> is_enabled;

@@ -13,7 +13,8 @@ constexpr Duration kMaxCommitDuration = 5s;
 constexpr Duration kMaxAge = std::chrono::years(1);
 
 bool has_history(const ObjectKey& key) {
-  return key.kind == KeyKind::kObject || key.kind == KeyKind::kPart;
+  return key.kind == KeyKind::kObject || key.kind == KeyKind::kPart ||
+         key.kind == KeyKind::kVersion;
 }
 
 // The bound keeps the differences of any two results within the range of Duration.

@@ -33,8 +33,13 @@ Result<ListResponse> scan_store(Store& store, const ClusterMap& map, const Shard
 }  // namespace
 
 ListService::ListService(const ServiceContext& node) : node_(node) {
-  node_.register_client_handlers<ListRequest, ListPartsRequest>(
+  node_.register_client_handlers<ListRequest, ListPartsRequest, GetWallTimeRequest>(
       tasks_, [this](const auto& request) { return handle_request(request); });
+}
+
+Task<Result<GetWallTimeRequest::Response>> ListService::handle_request(
+    const GetWallTimeRequest& /*request*/) {
+  co_return GetWallTimeRequest::Response{node_.connection.get_runtime().get_wall_time()};
 }
 
 Task<Result<ListPartsResponse>> ListService::handle_request(const ListPartsRequest& request) {

@@ -3,6 +3,7 @@
 #include "node/services/service_context.h"
 #include "protocol/list_protocol.h"
 #include "protocol/multipart_protocol.h"
+#include "protocol/time_protocol.h"
 
 namespace dodeca {
 
@@ -18,6 +19,7 @@ class ListService {
   // Answers for the groups that the node owns and has synced, in bounded steps. Returns kOverloaded
   // if it has waited too long for a unit of running_scans_.
   Task<Result<ListResponse>> handle_request(const ListRequest& request);
+  Task<Result<GetWallTimeRequest::Response>> handle_request(const GetWallTimeRequest& request);
   Task<Result<ListPartsResponse>> handle_request(const ListPartsRequest& request);
 
   const ServiceContext node_;

@@ -54,7 +54,8 @@ EntryProgress KeyPaxos::find_progress() const {
   const std::optional<WriteRecord>& write = acceptance_.last_write;
   if (!write) return EntryProgress::kVoid;
   const Tag& tag = write->version->tag;
-  if (latest_ && latest_->version->tag >= tag) return EntryProgress::kCovered;
+  if (latest_ && latest_->version->tag >= tag && write->id != missing_version_)
+    return EntryProgress::kCovered;
   // The write was to cancel one that has become visible after all.
   if (const WriteRecord* object = find_object();
       object != nullptr && has_same_content(object->version->tag, tag) &&

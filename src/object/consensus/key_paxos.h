@@ -52,6 +52,8 @@ class KeyPaxos {
   void record_incomplete_write(WriteId id) { incomplete_write_ = id; }
   // The write `id` has fewer than 8 pieces.
   void record_lost_write(WriteId id) { lost_write_ = id; }
+  // The history lacks the version of the write `id`, so a higher head does not cover it.
+  void record_missing_version(std::optional<WriteId> id) { missing_version_ = id; }
 
   // Decisions.
 
@@ -109,6 +111,7 @@ class KeyPaxos {
   Epoch settled_horizon_ = 0;  // No value from before its checkpoint can still be chosen.
   std::optional<WriteId> incomplete_write_;
   std::optional<WriteId> lost_write_;
+  std::optional<WriteId> missing_version_;
   int ballot_count_ = 0;  // Since the last change of latest_.
 };
 

@@ -84,6 +84,7 @@ class PaxosDriver {
     if (!paxos_.get_own_entry()) command_.start_ballot_reads(proposer_);
     DODECA_CO_RETURN_IF_ERROR(co_await proposer_.read_acceptance());
     DODECA_CO_RETURN_IF_ERROR(co_await proposer_.read_latest_record());
+    DODECA_CO_RETURN_IF_ERROR(co_await proposer_.read_last_version());
     const EntryProgress progress = paxos_.find_progress();
     if (const RecoveryAction action = paxos_.plan_recovery(proposer_.get_group_write_horizon());
         action != RecoveryAction::kNone) {

@@ -2,6 +2,7 @@
 
 #include "object/consensus/version_derivation.h"
 #include "object/rounds/write_id.h"
+#include "object/versioning/version_label.h"
 #include "record/index_name.h"
 #include "record/upload_tombstone.h"
 
@@ -35,6 +36,22 @@ Task<Status> Proposer::read_acceptance() {
   co_return Status{};
 }
 
+Task<Status> Proposer::read_last_version() {
+  const std::optional<WriteRecord>& write = paxos.get_acceptance().last_write;
+  const std::optional<WriteRecord>& latest = paxos.get_latest_record();
+  paxos.record_missing_version(std::nullopt);
+  if (!write || !latest || latest->version->tag <= write->version->tag ||
+      is_unversioned(*write->version))
+    co_return Status{};
+  const std::optional<ObjectKey> key = find_version_key(*write);
+  if (!key) co_return Status{};
+  const auto version = co_await registers.read_record(*key);
+  DODECA_CO_RETURN_IF_ERROR(version);
+  if (!*version || (*version)->version->tag < write->version->tag)
+    paxos.record_missing_version(write->id);
+  co_return Status{};
+}
+
 Task<Result<std::optional<WriteRecord>>> Proposer::prepare_upload_tombstone(
     std::optional<UploadId> upload_id) {
   if (!upload_id) co_return std::nullopt;
@@ -52,6 +69,7 @@ Task<Status> Proposer::write_guard(Tag base) {
 }
 
 void Proposer::append_own_entry(Version version, bool has_stored_base) {
+  label_version(*connection.get_map(), record.key, version, paxos.find_object());
   WriteRecord write = record;
   write.version = std::move(version);
   paxos.append_own_entry(std::move(write), has_stored_base);

@@ -16,9 +16,11 @@ struct Proposer {
   Task<Status> begin_without_write(ObjectKey key);
   // Adopts the horizon of the group's last checkpoint, and returns whether it has changed.
   bool refresh_horizon();
-  // These two pass their results to `paxos`.
+  // These three pass their results to `paxos`.
   Task<Status> read_latest_record();
   Task<Status> read_acceptance();
+  // Reads the version that the last write adds to a history, if a higher head hides that write.
+  Task<Status> read_last_version();
   // Returns the tombstone that closes the upload, or nothing if it is closed.
   Task<Result<std::optional<WriteRecord>>> prepare_upload_tombstone(
       std::optional<UploadId> upload_id);

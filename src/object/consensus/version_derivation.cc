@@ -47,8 +47,10 @@ WriteRecord make_guard(const KeyPaxos& paxos, const WriteRecord& writer, WriteId
   WriteRecord guard{id, writer.begin_epoch, writer.key, {}, Version{.is_tombstone = true}};
   assign_derived_tag(*guard.version, WriteKind::kGuard, std::move(base), {writer.begin_epoch, id});
   const std::optional<WriteRecord>& latest = paxos.get_latest_record();
-  if (latest)
+  if (latest) {
     guard.version->attributes.modification_time = latest->version->attributes.modification_time;
+    guard.version->extension = latest->version->extension;  // Above a link, it is only a head.
+  }
   // A successor learns the date of the deleted object from the tag, and a horizon holds no time.
   if (Tag& guard_tag = guard.version->tag; guard_tag.write_id == WriteId()) {
     const std::uint64_t time_ms = latest ? get_time_bound_ms(latest->version->tag) : 0;

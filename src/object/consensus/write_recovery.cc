@@ -6,6 +6,7 @@
 #include "object/rounds/stage_round.h"
 #include "object/rounds/write_back_round.h"
 #include "record/tag_revision.h"
+#include "record/version_history.h"
 
 namespace dodeca {
 namespace {
@@ -92,6 +93,15 @@ Task<Result<bool>> cancel_write(Proposer& proposer) {
   WriteRecord base = object != nullptr
                          ? *object
                          : WriteRecord{.key = proposer.record.key, .version = Version{{}, true}};
+  // The copy repeats the base in this key alone.
+  base.key = proposer.record.key;
+  if (base.key.kind == KeyKind::kObject &&
+      proposer.connection.get_map()->find_versioning(base.key.bucket) != nullptr) {
+    if (object != nullptr) base.version->extension = make_explicit_extension(*base.version);
+    base.version->extension.modify_value().is_link = true;
+  } else if (base.key.kind == KeyKind::kVersion && object != nullptr) {
+    base.version->extension = make_explicit_extension(*base.version);
+  }
   const Status status =
       co_await stage_copy(proposer, std::move(base), *tag, get_last_revision_counter(*tag) + 1);
   if (!has_error_code(status, ErrorCode::kFailedPrecondition))

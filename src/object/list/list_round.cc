@@ -23,9 +23,13 @@ std::uint32_t compute_version_limit(double version_count, double share) {
 // Shared with the callbacks of the requests.
 class ListRound {
  public:
-  explicit ListRound(const ClusterMap& map)
-      : nodes_(map.nodes.size()), groups_(map.groups.size()), incomplete_count_(groups_.size()) {
+  ListRound(const ClusterMap& map, std::optional<GroupId> only_group)
+      : nodes_(map.nodes.size()),
+        groups_(map.groups.size()),
+        listed_group_count_(only_group ? 1 : groups_.size()),
+        incomplete_count_(listed_group_count_) {
     for (std::size_t group = 0; group < map.groups.size(); ++group) {
+      if (only_group && GroupId(group) != *only_group) continue;
       groups_[group].quorum_size = get_list_quorum(map, GroupId(group));
       incomplete_count_ -= groups_[group].quorum_size == 0;
       for (const SlotAssignment& slot : map.groups[group].slots) {
@@ -48,7 +52,7 @@ class ListRound {
     for (Node& node : round->nodes_) {
       if (!node.is_pending || round->failed_group_) continue;
       request.max_version_count = compute_version_limit(
-          version_count, static_cast<double>(node.groups.size()) / round->groups_.size());
+          version_count, static_cast<double>(node.groups.size()) / round->listed_group_count_);
       rpc_client.call(node.address, request, kListRequestTimeout)
           .set_callback([weak_round = std::weak_ptr(round), &node](Result<ListResponse> reply) {
             if (const auto owner = weak_round.lock()) owner->handle_reply(node, std::move(reply));
@@ -174,6 +178,7 @@ class ListRound {
 
   std::vector<Node> nodes_;
   std::vector<GroupCounts> groups_;
+  std::size_t listed_group_count_;
   std::size_t incomplete_count_;  // Groups without a quorum so far.
   std::optional<GroupId> failed_group_;
   std::string first_name_;
@@ -191,8 +196,9 @@ int get_list_quorum(const ClusterMap& map, GroupId group) {
 }
 
 Task<Result<ListRoundResult>> run_list_round(ClusterConnection& connection, ListRequest request,
-                                             double version_count, TimePoint deadline) {
-  const auto round = std::make_shared<ListRound>(*connection.get_map());
+                                             double version_count, TimePoint deadline,
+                                             std::optional<GroupId> only_group) {
+  const auto round = std::make_shared<ListRound>(*connection.get_map(), only_group);
   request.epoch = connection.get_map()->epoch;
   ListRound::send_requests(round, connection.get_rpc_client(), std::move(request), version_count);
   DODECA_CO_RETURN_IF_ERROR(co_await round->wait_for_quorums(connection, deadline));

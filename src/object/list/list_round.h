@@ -20,8 +20,10 @@ int get_list_quorum(const ClusterMap& map, GroupId group);
 // Sends `request` to every owner, under the latest map, and returns as soon as each group has 8
 // synced responses. `version_count` is how many versions a node that owns a slot of every group
 // should return; each node is asked for its share. After an error, a retry may succeed.
+// With `only_group`, it asks only the owners of that one.
 // Requires: the placement is active.
 Task<Result<ListRoundResult>> run_list_round(ClusterConnection& connection, ListRequest request,
-                                             double version_count, TimePoint deadline);
+                                             double version_count, TimePoint deadline,
+                                             std::optional<GroupId> only_group = {});
 
 }  // namespace dodeca

@@ -4,6 +4,7 @@
 #include "cluster/group_route.h"
 #include "object/bucket_deletion.h"
 #include "object/list/list_round.h"
+#include "record/version_history.h"
 
 namespace dodeca {
 namespace {
@@ -21,15 +22,19 @@ struct Candidate {
 };
 
 // `versions` are those of one key, by descending tag.
-Candidate make_candidate(std::span<ListedVersion> versions, std::size_t quorum_size) {
+Candidate make_candidate(std::span<ListedVersion> versions, std::size_t quorum_size,
+                         bool includes_history_id) {
   ListedVersion& highest = versions.front();
   Candidate candidate{
       .name = highest.name,
       .is_disputed = versions.size() < quorum_size || versions[quorum_size - 1].tag != highest.tag,
       .is_live_on_any_owner = !std::ranges::all_of(versions, &ListedVersion::is_tombstone)};
   if (!highest.is_tombstone) {
+    std::optional<VersionId> history_id;
+    if (includes_history_id) history_id = get_history_id(highest.tag, *highest.extension);
     candidate.entry = std::optional(ListEntry{highest.name, false, highest.size,
-                                              std::move(highest.etag), highest.modification_time});
+                                              std::move(highest.etag), highest.modification_time,
+                                              std::move(highest.extension), history_id});
   }
   return candidate;
 }
@@ -61,7 +66,7 @@ class PageBuilder {
       scale *= std::clamp(1.5 * missing_count / (added_count + 1), 1.0, kMaxScaleGrowth);
       scale = std::min(scale, kMaxScale);
     }
-    if (!entries_.empty() && query_.kind == KeyKind::kObject &&
+    if (!entries_.empty() && query_.kind != KeyKind::kUpload &&
         query_.mark_policy == DeletionMarkPolicy::kWait) {
       const Status status = co_await wait_for_deletion_outcome(connection_, query_.bucket);
       if (has_error_code(status, ErrorCode::kNotFound)) co_return ListPage{};
@@ -88,7 +93,7 @@ class PageBuilder {
                               0, query_.kind};
     for (Backoff backoff(2ms, 200ms);; co_await runtime.sleep_for(backoff.take_delay())) {
       Result<ListRoundResult> round =
-          co_await run_list_round(connection_, request, version_count, deadline);
+          co_await run_list_round(connection_, request, version_count, deadline, query_.group);
       if (round || runtime.get_time() >= deadline) co_return round;
     }
   }
@@ -139,8 +144,8 @@ class PageBuilder {
       const std::span<ListedVersion> key_versions = versions.first(count);
       versions = versions.subspan(count);
       if (!position_ || name < *position_ || !name.starts_with(query_.prefix)) continue;
-      read_count +=
-          needs_read(candidates.emplace_back(make_candidate(key_versions, get_key_quorum(name))));
+      read_count += needs_read(candidates.emplace_back(
+          make_candidate(key_versions, get_key_quorum(name), query_.includes_history_ids)));
       // If this key is live, the other keys of its common prefix do not matter.
       if (find_prefix(name)) break;
     }
@@ -159,9 +164,8 @@ class PageBuilder {
   Task<> resolve_dispute(Candidate& candidate, ObjectKey key) {
     const Result<WriteRecord> record = co_await client_.get_record(std::move(key));
     if (record) {
-      const ObjectAttributes& attributes = record->version->attributes;
-      candidate.entry = std::optional(ListEntry{candidate.name, false, record->get_object_size(),
-                                                attributes.etag, attributes.modification_time});
+      candidate.entry =
+          std::optional(make_list_entry(candidate.name, *record, query_.includes_history_ids));
     } else if (has_error_code(record, ErrorCode::kNotFound)) {
       candidate.entry = std::optional<ListEntry>();
     } else {
@@ -194,10 +198,22 @@ class PageBuilder {
 
 }  // namespace
 
+ListEntry make_list_entry(std::string name, const WriteRecord& record, bool includes_history_id) {
+  const Version& version = *record.version;
+  return {std::move(name),
+          false,
+          record.get_object_size(),
+          version.attributes.etag,
+          version.attributes.modification_time,
+          version.extension,
+          includes_history_id ? std::optional(get_history_id(version)) : std::nullopt};
+}
+
 Task<Result<ListPage>> list_objects(ClusterConnection& connection, ObjectClient& client,
                                     ListQuery query) {
   if (query.max_entry_count == 0) co_return ListPage{};
   query.max_entry_count = std::min(query.max_entry_count, SIZE_MAX - 1);
+  query.includes_history_ids |= query.kind == KeyKind::kVersion;
   PageBuilder builder(connection, client, std::move(query));
   co_return co_await builder.build_page();
 }

@@ -12,10 +12,12 @@ struct ListQuery {
   // Only entries whose name (a key or a common prefix) is greater than this are returned.
   std::string start_after;
   std::size_t max_entry_count = 1000;
-  // kObject or kUpload. `start_after` and the names of the keys are index names.
+  // kObject, kUpload or kVersion. `start_after` and the names of the keys are index names.
   KeyKind kind = KeyKind::kObject;
   DeletionMarkPolicy mark_policy = DeletionMarkPolicy::kWait;
   bool includes_completed_uploads = false;  // Those whose open record a failed gateway has left.
+  bool includes_history_ids = false;        // A listing of kVersion always does.
+  std::optional<GroupId> group;             // Set if `prefix` selects only keys of this group.
 };
 
 struct ListEntry {
@@ -25,6 +27,8 @@ struct ListEntry {
   std::uint64_t size = 0;
   std::string etag;
   WallTime modification_time;
+  Boxed<VersionExtension> extension;
+  std::optional<VersionId> history_id;
 
   bool operator==(const ListEntry&) const = default;
 };
@@ -33,6 +37,8 @@ struct ListPage {
   std::vector<ListEntry> entries;  // By ascending name.
   bool is_truncated = false;       // If set, continue after the name of the last entry.
 };
+
+ListEntry make_list_entry(std::string name, const WriteRecord& record, bool includes_history_id);
 
 // Merges the indexes of all nodes. The result is linearizable for each key.
 Task<Result<ListPage>> list_objects(ClusterConnection& connection, ObjectClient& client,

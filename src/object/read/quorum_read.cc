@@ -3,6 +3,8 @@
 #include "common/rare_path.h"
 #include "object/cache/cached_read.h"
 #include "object/read/version_resolver.h"
+#include "record/register_key.h"
+#include "record/version_history.h"
 
 namespace dodeca {
 namespace {
@@ -14,7 +16,9 @@ constexpr int kMinAttemptCount = 4;
 class ReadAttempt {
  public:
   ReadAttempt(ReadContext& context, const GroupRoute& route, const ReadParameters& parameters)
-      : parameters_(parameters),
+      : context_(context),
+        route_(route),
+        parameters_(parameters),
         blob_reader_(context, route, parameters.range),
         resolver_(context, route, parameters.key, blob_reader_) {}
 
@@ -24,12 +28,36 @@ class ReadAttempt {
   std::optional<Tag> get_undecodable_tag() const { return undecodable_tag_; }
   SlotSet get_superseding_slots() const { return resolver_.get_superseding_slots(); }
 
+  // Set if the attempt failed because a link may hide the version that it has written back.
+  bool is_overtaken() const { return is_overtaken_; }
+
  private:
+  Task<Status> check_not_overtaken();
+
+  ReadContext& context_;
+  const GroupRoute& route_;
   const ReadParameters& parameters_;
   BlobReader blob_reader_;
   VersionResolver resolver_;
   std::optional<Tag> undecodable_tag_;
+  bool is_overtaken_ = false;
 };
+
+// The removal of the higher version may have missed this one. Only a ballot writes such a link.
+Task<Status> ReadAttempt::check_not_overtaken() {
+  const ObjectKey& key = parameters_.key;
+  if (key.kind != KeyKind::kObject ||
+      context_.connection.get_map()->find_versioning(key.bucket) == nullptr)
+    co_return Status{};
+  const auto promise =
+      co_await read_highest_record(context_, route_, make_register_key(key, Register::kPromise));
+  DODECA_CO_RETURN_IF_ERROR(promise);
+  if (!*promise) co_return Status{};
+  count_rare_path("read restarts after an overtaken write-back");
+  is_overtaken_ = true;
+  co_return make_error(ErrorCode::kUnavailable,
+                       "later writes have overtaken each version that the read has found");
+}
 
 Task<Result<ReadResult>> ReadAttempt::run(SlotSet initial_slots) {
   DODECA_CO_RETURN_IF_ERROR(co_await resolver_.collect_records(initial_slots));
@@ -51,9 +79,16 @@ Task<Result<ReadResult>> ReadAttempt::run(SlotSet initial_slots) {
       DODECA_CO_RETURN_IF_ERROR(bytes);
       if (has_bytes) result.first_bytes = std::move(*bytes);
     }
-    if (resolver_.needs_write_back()) DODECA_CO_RETURN_IF_ERROR(co_await resolver_.write_back());
+    if (resolver_.needs_write_back()) {
+      DODECA_CO_RETURN_IF_ERROR(co_await resolver_.write_back());
+      if (!get_superseding_slots().empty())
+        DODECA_CO_RETURN_IF_ERROR(co_await check_not_overtaken());
+    }
   }
-  if (record == nullptr || (record->version->is_tombstone && !parameters_.returns_tombstone)) {
+  const bool is_head = parameters_.key.kind == KeyKind::kObject;
+  if (record == nullptr ||
+      (!parameters_.returns_tombstone &&
+       (is_head ? is_deleted(*record->version) : record->version->is_tombstone))) {
     co_return make_error(ErrorCode::kNotFound, "the key has no live version in bucket_id={}",
                          to_integer(parameters_.key.bucket));
   }
@@ -76,10 +111,15 @@ Task<Result<ReadResult>> read_under_route(ReadContext& context, const GroupRoute
     ReadAttempt attempt(context, route, parameters);
     Result<ReadResult> result = co_await attempt.run(superseding_slots);
     const std::optional<Tag> tag = attempt.get_undecodable_tag();
-    if (!tag || has_error_code(result, ErrorCode::kOverloaded)) co_return result;
+    if ((!tag && !attempt.is_overtaken()) || has_error_code(result, ErrorCode::kOverloaded))
+      co_return result;
     superseding_slots = attempt.get_superseding_slots();
     const bool has_timed_out = attempt_count >= kMinAttemptCount &&
                                context.connection.get_runtime().get_time() >= parameters.deadline;
+    if (attempt.is_overtaken()) {
+      if (has_timed_out) co_return result;
+      continue;
+    }
     if ((tag == previous_tag && superseding_slots.empty()) || has_timed_out) {
       co_return make_error(ErrorCode::kUnavailable, "cannot decode the latest version: {}",
                            result.error().message);

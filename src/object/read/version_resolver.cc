@@ -5,12 +5,13 @@
 #include "object/rounds/write_back_round.h"
 #include "record/record_validation.h"
 #include "record/version_date.h"
+#include "record/version_history.h"
 
 namespace dodeca {
 namespace {
 
 bool is_valid_version(const WriteRecord& record, const ObjectKey& key) {
-  return record.version && record.key == key && check_record_support(record) &&
+  return record.version && belongs_to_key(record, key) && check_record_support(record) &&
          std::ranges::all_of(record.blobs, [](const BlobReference& blob) {
            return blob.size > 0 && blob.size <= kMaxBlobSize;
          });
@@ -120,7 +121,9 @@ Task<Status> VersionResolver::write_back() {
       {.accepted_slots = accepted_slots,
        .initial_slots = get_responsive_slots(connection, route_, kStalledDuration) - accepted_slots,
        .retry_deadline = deadline_},
-      has_confirmed_pieces);
+      has_confirmed_pieces, [this](SlotIndex slot, const PutWriteResponse& response) {
+        if (response.highest_tag > record_->version->tag) superseding_slots_.insert(slot);
+      });
 }
 
 }  // namespace dodeca

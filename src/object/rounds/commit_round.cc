@@ -1,6 +1,7 @@
 #include "object/rounds/commit_round.h"
 
 #include "object/rounds/notice_round.h"
+#include "object/versioning/version_label.h"
 
 namespace dodeca {
 
@@ -11,7 +12,8 @@ Task<Status> commit_and_notify(ClusterConnection& connection, const GroupRoute& 
                                std::optional<WriteRecord> upload_tombstone) {
   DODECA_CO_RETURN_IF_ERROR(co_await run_commit_round(connection, route, transfer, record));
   // The notice spares a repeated completion its write-back.
-  if (transfer.has_other_versions || upload_tombstone) {
+  if ((transfer.has_other_versions || upload_tombstone) &&
+      !needs_head_refresh(*connection.get_map(), record, transfer.highest_tag)) {
     send_saved_notice(connection, route, std::move(record));
   }
   if (upload_tombstone) {

@@ -68,7 +68,8 @@ struct ArrivalOrder::HistorySummary {
 };
 
 bool ArrivalOrder::has_history() const {
-  return record_.key.kind == KeyKind::kObject || record_.key.kind == KeyKind::kPart;
+  return record_.key.kind == KeyKind::kObject || record_.key.kind == KeyKind::kPart ||
+         record_.key.kind == KeyKind::kVersion;
 }
 
 bool ArrivalOrder::needs_query() const {
@@ -82,7 +83,13 @@ Task<Result<ArrivalOrder::Position>> ArrivalOrder::find_position() {
   const Result<HistorySummary> summary =
       co_await query_history({record_.id}, /*waits_for_later_writes=*/true);
   DODECA_CO_RETURN_IF_ERROR(summary);
-  if (summary->overwritten_count >= kProofOwnerCount) co_return Position::kOverwritten;
+  if (summary->overwritten_count >= kProofOwnerCount) {
+    // In a versioned bucket, it would be acknowledged without being a version.
+    const bool is_version = record_.key.kind == KeyKind::kObject &&
+                            connection_.get_map()->find_versioning(record_.key.bucket) != nullptr;
+    if (is_version) co_return make_superseded_error();
+    co_return Position::kOverwritten;
+  }
   if (summary->pending_count >= kSuspicionOwnerCount || would_undo_later_write(*summary))
     co_return make_superseded_error();
   confirmation_time_ = summary->start_time;

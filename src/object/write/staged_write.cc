@@ -3,6 +3,7 @@
 #include "map/availability.h"
 #include "object/rounds/stage_round.h"
 #include "object/rounds/write_id.h"
+#include "object/versioning/head_refresh.h"
 #include "record/version_date.h"
 
 namespace dodeca {
@@ -106,6 +107,9 @@ Task<Status> StagedWrite::save_version(Version version) {
                                         SlotSet::make_full() - transfer_.unsynced_slots))));
   if (status && phase_ != Phase::kOverwritten) phase_ = Phase::kSaved;
   if (!status) arrival_order_.report_failure();
+  if (is_saved() && connection_.get_map()->find_versioning(record_.key.bucket) != nullptr)
+    co_return co_await finish_versioned_write(connection_, get_committed_record(),
+                                              transfer_.highest_tag);
   // A failed batch explains why the owners lack pieces.
   co_return status || upload_.get_status() ? status : upload_.get_status();
 }

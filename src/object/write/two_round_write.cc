@@ -6,6 +6,7 @@
 #include "object/rounds/commit_round.h"
 #include "object/rounds/notice_round.h"
 #include "object/rounds/write_back_round.h"
+#include "object/versioning/version_label.h"
 #include "record/acceptance.h"
 #include "record/index_name.h"
 #include "record/version_date.h"
@@ -32,13 +33,18 @@ Task<Status> TwoRoundWrite::run_attempt(const GroupRoute& route) {
     if (*position == ArrivalOrder::Position::kOverwritten)
       co_return co_await finish_as_overwritten(route);
   }
+  if (phase_ != Phase::kCommitting) label_version(*connection_.get_map(), record_.key, version_);
   phase_ = Phase::kCommitting;
   CommitValidation validation(connection_, version_.tag);
   DODECA_CO_RETURN_IF_ERROR(
       co_await run_commit_round(connection_, route, transfer_, get_committed_record(),
                                 std::bind_front(&CommitValidation::add_response, &validation)));
   read_mark_ = validation.take_mark(route);
-  if (transfer_.has_other_versions) send_saved_notice(connection_, route, get_committed_record());
+  if (transfer_.has_other_versions) {
+    WriteRecord record = get_committed_record();
+    if (!needs_head_refresh(*connection_.get_map(), record, transfer_.highest_tag))
+      send_saved_notice(connection_, route, std::move(record));
+  }
   co_return Status{};
 }
 

@@ -8,26 +8,13 @@
 namespace dodeca::store {
 namespace {
 
-void load_version_entry(IndexTables& tables, GroupId group, const WriteRecord& record) {
-  const std::optional<ObjectKey> key = find_version_key(record);
-  if (!key) return;
-  for (const KeyVersion& version :
-       tables.object_keys.get_value(make_object_key(*key, group)).versions) {
-    tables.get_entry(group, version.id);
-    tables.summaries.load_ranges(group, version.id);
-  }
-}
-
 // Loads what the insertion or removal of `record` reads, apart from other writes of its key.
 const ObjectKeyEntry& load_own_rows(IndexTables& tables, GroupId group, const WriteRecord& record) {
   tables.summaries.load_ranges(group, record.id);
   for (const BlobReference& blob : record.blobs) tables.get_entry(group, blob.id);
   load_obsolete_stages(tables, group, record);
   if (record.key.kind == KeyKind::kPart) is_part_of_closed_upload(tables, group, record.key);
-  const ObjectKeyEntry& key = tables.object_keys.get_value(make_object_key(record.key, group));
-  if (key.has_history || (record.version && !is_unversioned(*record.version)))
-    load_version_entry(tables, group, record);
-  return key;
+  return tables.object_keys.get_value(make_object_key(record.key, group));
 }
 
 void load_stored_write(IndexTables& tables, GroupId group, const WriteId& id) {
@@ -35,22 +22,45 @@ void load_stored_write(IndexTables& tables, GroupId group, const WriteId& id) {
   if (write) load_own_rows(tables, group, tables.decode_record(*write));
 }
 
+// Loads the entry of `key` with its writes, and the same for their other entries up to `depth`.
+void load_history(IndexTables& tables, GroupId group, const ObjectKey& key, int depth) {
+  for (const KeyVersion& version :
+       tables.object_keys.get_value(make_object_key(key, group)).versions) {
+    const std::optional<WriteEntry>& write = tables.get_entry(group, version.id).write;
+    if (!write) continue;
+    const WriteRecord record = tables.decode_record(*write);
+    load_own_rows(tables, group, record);
+    const std::optional<ObjectKey> other_key =
+        record.key == key ? find_version_key(record) : record.key;
+    if (other_key && depth > 0) load_history(tables, group, *other_key, depth - 1);
+    if (other_key) tables.object_keys.get_value(make_object_key(*other_key, group));
+  }
+}
+
+// Returns whether `record`, whose key has the entry `key`, may be or get in a second entry.
+bool may_have_history(const WriteRecord& record, const ObjectKeyEntry& key) {
+  return is_part_of_history(record.key, key) ||
+         (record.version && !is_unversioned(*record.version));
+}
+
 void load_record(IndexTables& tables, GroupId group, const WriteRecord& record,
                  bool removes_versions) {
   const ObjectKeyEntry& key = load_own_rows(tables, group, record);
-  const bool is_versioned = record.version && !is_unversioned(*record.version);
   for (std::size_t index = 0; index < key.versions.size(); ++index) {
     if (removes_versions) {
-      load_stored_write(tables, group, key.versions[index].id);
-    } else if (index < 2 && (is_versioned || is_part_of_history(record.key, key))) {
       load_stored_write(tables, group, key.versions[index].id);
     } else if (index < 2) {
       tables.get_entry(group, key.versions[index].id);
     }
   }
-  if (is_versioned && !key.has_history)
-    tables.object_keys.get_value(
-        make_object_key(make_version_key(record.key, kNullVersionId), group));
+  if (may_have_history(record, key)) {
+    load_history(tables, group, record.key, 1);
+    if (const auto version_key = find_version_key(record))
+      load_history(tables, group, *version_key, 1);
+    if (record.key.kind == KeyKind::kObject && !key.has_history)
+      load_history(tables, group, make_version_key(record.key, kNullVersionId), 1);
+    if (record.key.kind == KeyKind::kVersion) get_visible_entry(tables, group, record.key);
+  }
   if (!record.version || key.versions.empty()) return;
   // For LogApplier::merge_superseded_dates.
   const KeyVersion& highest = key.versions.back();
@@ -79,6 +89,13 @@ void load_removal(IndexTables& tables, GroupId group, const WriteId& id) {
   if (!write) return;
   const WriteRecord record = tables.decode_record(*write);
   load_record(tables, group, record, /*removes_versions=*/true);
+  // The record of a null version can outlive the entry of its head.
+  if (const auto version_key = find_version_key(record);
+      version_key &&
+      !contains_version(tables.object_keys.get_value(make_object_key(record.key, group)),
+                        get_key_version(record))) {
+    load_history(tables, group, *version_key, 1);
+  }
   if (record.key.kind == KeyKind::kUpload) load_parts(tables, group, record.key.upload_id);
 }
 

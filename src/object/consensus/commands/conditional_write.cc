@@ -1,12 +1,14 @@
 #include "object/consensus/commands/conditional_write.h"
 
 #include "object/consensus/version_derivation.h"
+#include "record/version_history.h"
 
 namespace dodeca {
 
 Task<Status> ConditionalWriteCommand::check_precondition(Proposer& proposer) {
   const WriteRecord* object = proposer.paxos.find_object();
-  if (!condition_ || condition_(object != nullptr ? &object->version->attributes : nullptr))
+  const bool exists = object != nullptr && !is_deleted(*object->version);
+  if (!condition_ || condition_(exists ? &object->version->attributes : nullptr))
     co_return Status{};
   co_return make_condition_error();
 }

@@ -25,6 +25,10 @@ Task<Status> RevisionCommand::check_precondition(Proposer& proposer) {
   if (object == nullptr || !has_same_content(object->version->tag, base_) ||
       object->blobs != proposer.record.blobs)
     co_return make_error(ErrorCode::kNotFound, "the base of the revision is superseded");
+  // VersionClient revises the versions of a history.
+  if (proposer.connection.get_map()->find_versioning(object->key.bucket) != nullptr)
+    co_return make_error(ErrorCode::kSuperseded,
+                         "the bucket has got versioning during the request");
   if (kind_ == RevisionKind::kTags && object->is_saved &&
       has_later_tag_revision(object->version->tag, base_)) {
     co_return make_error(ErrorCode::kAlreadyExists, "a concurrent revision has replaced the tags");

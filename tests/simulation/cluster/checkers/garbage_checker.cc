@@ -1,17 +1,28 @@
 #include "simulation/cluster/checkers/garbage_checker.h"
 
 #include "map/settings.h"
+#include "record/version_history.h"
 #include "simulation/cluster/checkers/tail_checker.h"
 
 namespace dodeca {
 namespace {
 
+// Returns whether `record` is the highest version of its own key or of its kVersion key.
+bool is_highest_version(Store& store, ShardId shard, const WriteRecord& record) {
+  const auto has_record = [&](const ObjectKey& key) {
+    const auto write = store.find_highest_version(shard, key).value_or(std::nullopt);
+    return write && write->record.id == record.id;
+  };
+  const std::optional<ObjectKey> version_key = find_version_key(record);
+  return has_record(record.key) || (version_key && has_record(*version_key));
+}
+
 Status check_shard(Store& store, ShardId shard) {
   constexpr ErrorCode kLeak = ErrorCode::kUnavailable;
-  std::set<ObjectKey> keys;
   std::map<BlobId, std::uint64_t> piece_sizes;
   for (const WriteRecord& record : list_records(store, shard)) {
-    if (!record.version || record.version->is_tombstone || !keys.insert(record.key).second) {
+    if (!record.version || record.version->is_tombstone ||
+        !is_highest_version(store, shard, record)) {
       return make_error(kLeak, "key={} has a dead record with state={} begin_epoch={}",
                         record.key.name, to_integer(record.get_state()), record.begin_epoch);
     }

@@ -9,6 +9,7 @@
 #include "simulation/cluster/workloads/multipart_workload.h"
 #include "simulation/cluster/workloads/random_operator.h"
 #include "simulation/cluster/workloads/tail_workload.h"
+#include "simulation/cluster/workloads/version_workload.h"
 
 namespace dodeca {
 namespace {
@@ -71,10 +72,11 @@ WorkloadOptions draw_workload_options(Random& random) {
   return options;
 }
 
-RunReport run_cluster(std::uint64_t seed) {
+RunReport run_cluster(std::uint64_t seed, bool uses_versions) {
   Random random(~seed);
   ClusterOptions cluster_options = draw_cluster_options(random);
-  if (seed % 4 == 0) cluster_options.initial_feature_version = kMinServedFeatureVersion;
+  if (seed % 4 == 0 && !uses_versions)
+    cluster_options.initial_feature_version = kMinServedFeatureVersion;
   if (seed >= kFirstTailSeed) cluster_options.initial_feature_version = kLatestFeatureVersion;
   if (seed % 4 == 1) cluster_options.fast_capacity_bytes = kMinFastCapacity;
   WorkloadOptions workload_options = draw_workload_options(random);
@@ -83,6 +85,8 @@ RunReport run_cluster(std::uint64_t seed) {
   if (!cluster.report.violation.empty()) return cluster.report;
   if (!import_checked_key(cluster)) cluster.report.add_violation("the key import fails");
   MultipartWorkload multipart(cluster);
+  std::optional<VersionWorkload> versions;
+  if (uses_versions) versions.emplace(cluster).start_operations();
   FaultInjector faults(cluster);
   std::optional<TailWorkload> tails;
   if (seed >= kFirstTailSeed) tails.emplace(cluster).start_operations();
@@ -105,8 +109,14 @@ RunReport run_cluster(std::uint64_t seed) {
   cluster.simulator.get_network().get_options().reset_probability = 0;
   random_operator.stop_commands();
   random_operator.resume_rebalance();
+  if (versions) versions->stop_operations();
   multipart.close_uploads_and_check();
   cluster.check_final_state();
+  if (versions) versions->check_histories();
+  if (versions && seed % 2 == 0) {
+    versions->remove_all_versions();
+    cluster.check_final_state();
+  }
   check_disks_lack_secret(cluster);
   if (tails) tails->check_objects();
   if (tails && seed % 2 == 0) {
@@ -129,11 +139,11 @@ RunReport run_cluster(std::uint64_t seed) {
 
 }  // namespace
 
-RunReport run_random_seed(std::uint64_t seed) {
+RunReport run_random_seed(std::uint64_t seed, bool uses_versions) {
   const SeedWatchdog watchdog(seed, kSeedTimeout);
   RarePathCounts counts;
   rare_path_counts = &counts;
-  RunReport report = run_cluster(seed);
+  RunReport report = run_cluster(seed, uses_versions);
   rare_path_counts = nullptr;
   for (const auto& [name, count] : counts) report.count_event(fmt::format("path: {}", name), count);
   return report;

@@ -9,6 +9,6 @@ inline constexpr std::uint64_t kFirstTailSeed = 1'000'000'000;
 
 // Draws a cluster, a workload, faults and operator commands from `seed`, runs them, ends the faults
 // and checks the final state. The result depends on nothing but `seed` and the code.
-RunReport run_random_seed(std::uint64_t seed);
+RunReport run_random_seed(std::uint64_t seed, bool uses_versions = false);
 
 }  // namespace dodeca

@@ -34,9 +34,10 @@ class RandomRunTest : public testing::TestWithParam<std::uint64_t> {
     for (const auto& [name, count] : event_counts) fmt::print("{:>12} {}\n", count, name);
   }
 
-  static void run_seeds(std::atomic<std::uint64_t>& next_seed, std::uint64_t end_seed) {
+  static void run_seeds(std::atomic<std::uint64_t>& next_seed, std::uint64_t end_seed,
+                        bool uses_versions) {
     while ((current_seed = next_seed.fetch_add(kPartCount)) < end_seed) {
-      const RunReport report = run_random_seed(current_seed);
+      const RunReport report = run_random_seed(current_seed, uses_versions);
       const std::scoped_lock lock(mutex);
       if (!report.violation.empty()) {
         ADD_FAILURE() << "seed=" << current_seed << ": " << report.violation;
@@ -45,24 +46,28 @@ class RandomRunTest : public testing::TestWithParam<std::uint64_t> {
     }
   }
 
+  static void run_part(std::uint64_t default_seed_count, bool uses_versions) {
+    std::signal(SIGABRT, print_current_seed);
+    std::signal(SIGSEGV, print_current_seed);
+    const std::uint64_t first_seed = raft::get_environment_integer("DODECA_FIRST_SEED", 0);
+    const std::uint64_t seed_count =
+        raft::get_environment_integer("DODECA_SEED_COUNT", default_seed_count);
+    std::atomic<std::uint64_t> next_seed = first_seed + GetParam();
+    // Without a second thread, the reference counts of buffers need no atomic instructions.
+    std::vector<std::jthread> threads;
+    while (threads.size() + 1 < raft::get_environment_integer("DODECA_THREAD_COUNT", 1)) {
+      threads.emplace_back(run_seeds, std::ref(next_seed), first_seed + seed_count, uses_versions);
+    }
+    run_seeds(next_seed, first_seed + seed_count, uses_versions);
+  }
+
   static inline std::mutex mutex;
   static inline std::map<std::string, std::uint64_t> event_counts;
 };
 
-TEST_P(RandomRunTest, KeepsGuarantees) {
-  std::signal(SIGABRT, print_current_seed);
-  std::signal(SIGSEGV, print_current_seed);
-  const std::uint64_t first_seed = raft::get_environment_integer("DODECA_FIRST_SEED", 0);
-  const std::uint64_t seed_count =
-      raft::get_environment_integer("DODECA_SEED_COUNT", get_default_seed_count());
-  std::atomic<std::uint64_t> next_seed = first_seed + GetParam();
-  // Without a second thread, the reference counts of buffers need no atomic instructions.
-  std::vector<std::jthread> threads;
-  while (threads.size() + 1 < raft::get_environment_integer("DODECA_THREAD_COUNT", 1)) {
-    threads.emplace_back(run_seeds, std::ref(next_seed), first_seed + seed_count);
-  }
-  run_seeds(next_seed, first_seed + seed_count);
-}
+TEST_P(RandomRunTest, KeepsGuarantees) { run_part(get_default_seed_count(), false); }
+
+TEST_P(RandomRunTest, KeepsVersions) { run_part(get_default_seed_count() / 4, true); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomRunTest, testing::Range<std::uint64_t>(0, kPartCount));
 

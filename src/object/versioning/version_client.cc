@@ -1,0 +1,225 @@
+#include "object/versioning/version_client.h"
+
+#include "cluster/owner_round.h"
+#include "object/bucket_change.h"
+#include "object/consensus/version_derivation.h"
+#include "object/list/listing.h"
+#include "object/versioning/head_refresh.h"
+#include "object/versioning/version_label.h"
+#include "object/write/ordered_write.h"
+#include "protocol/time_protocol.h"
+#include "record/object_lock.h"
+
+namespace dodeca {
+namespace {
+
+constexpr std::uint64_t kMaxSuccessorCount = std::uint64_t{1} << 32;
+// Each further attempt follows a replacement of the null version.
+constexpr int kMaxRevisionAttemptCount = 8;
+
+// A command of the Paxos instance of a kVersion key, which orders the locks and the removal.
+class VersionCommand : public WriteCommand {
+ public:
+  VersionCommand(VersionClient& client, ObjectKey key, bool bypasses_governance)
+      : client_(client),
+        key_(std::move(key)),
+        lock_context_{.bypasses_governance = bypasses_governance} {}
+
+  Task<Status> check_precondition(Proposer& proposer) final {
+    const WriteRecord* record = proposer.paxos.find_object();
+    if (record == nullptr) co_return make_error(ErrorCode::kNotFound, "the version does not exist");
+    co_return co_await check_record(*record);
+  }
+
+  // Also for a check before the stage.
+  Task<Status> check_record(WriteRecord record) {
+    const Retention& retention = record.version->attributes.lock->retention;
+    if (retention.mode != RetentionMode::kNone && retention.retain_until > lock_context_.now) {
+      const Result<WallTime> now = co_await client_.read_cluster_time(key_);
+      DODECA_CO_RETURN_IF_ERROR(now);
+      lock_context_.now = *now;
+    }
+    refusal_ = evaluate_record(record, lock_context_);
+    if (has_error_code(refusal_, ErrorCode::kPermissionDenied)) co_return make_condition_error();
+    co_return refusal_;
+  }
+
+  // Restores the error of a lock, which the driver gets as a rejection.
+  Failure convert_error(const Error& error) const {
+    return Failure(error.code == ErrorCode::kConditionFailed && !refusal_ ? refusal_.error()
+                                                                          : error);
+  }
+
+ private:
+  virtual Status evaluate_record(const WriteRecord& record, const LockContext& context) = 0;
+
+  VersionClient& client_;
+  ObjectKey key_;
+  LockContext lock_context_;
+  Status refusal_;
+};
+
+class RemovalCommand final : public VersionCommand {
+ public:
+  RemovalCommand(VersionClient& client, ObjectKey key, bool bypasses_governance,
+                 WriteCondition condition)
+      : VersionCommand(client, std::move(key), bypasses_governance),
+        condition_(std::move(condition)) {}
+
+  Task<Status> extend_value(Proposer& proposer) override {
+    Version removal = derive_replacing_version(proposer.paxos, proposer.record);
+    // Until the head shows the removal, conditional writes can replace the null version. They all
+    // precede the removal.
+    if (*proposer.record.key.version_id == kNullVersionId)
+      removal.tag.write_id = advance_id(removal.tag.write_id, kMaxSuccessorCount);
+    proposer.append_own_entry(std::move(removal), /*has_stored_base=*/true);
+    co_return Status{};
+  }
+  const Version& get_removed_version() const { return removed_version_; }
+
+ private:
+  Status evaluate_record(const WriteRecord& record, const LockContext& context) override {
+    removed_version_ = *record.version;
+    DODECA_RETURN_IF_ERROR(check_lock_allows_removal(*removed_version_.attributes.lock, context));
+    if (!condition_ || condition_(&removed_version_.attributes)) return {};
+    return make_condition_error();
+  }
+
+  WriteCondition condition_;
+  Version removed_version_;
+};
+
+class VersionRevisionCommand final : public VersionCommand {
+ public:
+  VersionRevisionCommand(VersionClient& client, ObjectKey key, bool bypasses_governance,
+                         std::vector<BlobReference> linked_blobs, AttributeUpdate update)
+      : VersionCommand(client, std::move(key), bypasses_governance),
+        linked_blobs_(std::move(linked_blobs)),
+        update_(std::move(update)) {}
+
+  bool keeps_content() const override { return true; }
+
+  Task<Status> extend_value(Proposer& proposer) override {
+    const WriteId& id = proposer.record.id;
+    const MapPointer map = proposer.connection.get_map();
+    const BucketVersioning* versioning = map->find_versioning(proposer.record.key.bucket);
+    Tag base = revision_.tag;
+    // A write from before the object lock, which may still commit, must not replace this revision.
+    if (revision_.extension->is_null_version && versioning != nullptr &&
+        versioning->has_object_lock)
+      base = {std::max(base.epoch, map->epoch), base.counter + 1, id};
+    Version version = revision_;
+    assign_derived_tag(version, WriteKind::kTagRevision, base,
+                       {get_last_revision_counter(base) + 1, id});
+    proposer.append_own_entry(std::move(version), /*has_stored_base=*/true);
+    co_return Status{};
+  }
+
+ private:
+  Status evaluate_record(const WriteRecord& record, const LockContext& context) override {
+    if (record.blobs != linked_blobs_)
+      return make_error(ErrorCode::kAlreadyExists, "a concurrent write has replaced the version");
+    revision_ = *record.version;
+    revision_.extension = make_explicit_extension(revision_);
+    if (!update_(revision_.attributes)) return make_condition_error();
+    return check_retention_change(record.version->attributes.lock->retention,
+                                  revision_.attributes.lock->retention, context);
+  }
+
+  std::vector<BlobReference> linked_blobs_;
+  AttributeUpdate update_;
+  Version revision_;
+};
+
+}  // namespace
+
+Task<Status> VersionClient::set_versioning(SetBucketVersioning change, const Requester* requester) {
+  ClusterConnection& connection = context_.connection;
+  const Result<Epoch> epoch = co_await change_bucket(connection, change, requester);
+  DODECA_CO_RETURN_IF_ERROR(epoch);
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await connection.fetch_epoch(*epoch, connection.get_runtime().get_time() + kRetryTimeout));
+  // No name has this prefix. Afterwards 8 owners of each group fence the gateways with older maps.
+  DODECA_CO_RETURN_IF_ERROR(co_await list_objects(
+      connection, objects_, {.bucket = change.bucket, .prefix = "\xff", .max_entry_count = 1}));
+  co_return Status{};
+}
+
+Task<Result<std::optional<Version>>> VersionClient::remove_version(ObjectKey key,
+                                                                   WriteCondition condition,
+                                                                   VersionChangeOptions options) {
+  std::optional<Version> removed_version;
+  Result<WriteRecord> record = co_await objects_.get_record(key);
+  Status status = record.map([](const WriteRecord&) {});
+  if (status) {
+    auto owned_command = std::make_unique<RemovalCommand>(*this, key, options.bypasses_governance,
+                                                          std::move(condition));
+    RemovalCommand& command = *owned_command;
+    OrderedWrite write(context_, finisher_, key, std::move(owned_command), options.requester);
+    status = co_await command.check_record(std::move(*record));
+    if (status) status = co_await write.commit_tombstone();
+    if (status) removed_version = command.get_removed_version();
+    if (!status) status = command.convert_error(status.error());
+  }
+  if (!has_error_code(status, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(status);
+  if (!options.defers_refresh) DODECA_CO_RETURN_IF_ERROR(co_await refresh_head(std::move(key)));
+  co_return removed_version;
+}
+
+Task<Status> VersionClient::revise_version(ObjectKey key, AttributeUpdate update,
+                                           VersionChangeOptions options) {
+  Status status;
+  for (int attempt_count = 0; attempt_count < kMaxRevisionAttemptCount; ++attempt_count) {
+    const Result<WriteRecord> record = co_await read_version(key);
+    DODECA_CO_RETURN_IF_ERROR(record);
+    auto owned_command = std::make_unique<VersionRevisionCommand>(
+        *this, key, options.bypasses_governance, record->blobs, update);
+    VersionRevisionCommand& command = *owned_command;
+    OrderedWrite write(context_, finisher_, key, std::move(owned_command), options.requester);
+    status = co_await command.check_record(*record);
+    if (status) status = co_await write.commit_revision(*record);
+    if (status) co_return co_await refresh_head(std::move(key));
+    const ErrorCode code = status.error().code;
+    if (code != ErrorCode::kAlreadyExists && code != ErrorCode::kFailedPrecondition &&
+        code != ErrorCode::kNotFound)
+      co_return command.convert_error(status.error());
+  }
+  co_return make_error(ErrorCode::kUnavailable, "cannot revise the version: {}",
+                       status.error().message);
+}
+
+Task<Result<WriteRecord>> VersionClient::read_version(ObjectKey key) {
+  Result<WriteRecord> record = co_await objects_.get_record(key);
+  if (has_error_code(record, ErrorCode::kNotFound))
+    DODECA_CO_RETURN_IF_ERROR(co_await refresh_head(std::move(key)));
+  co_return record;
+}
+
+Task<Status> VersionClient::refresh_head(ObjectKey key) {
+  return dodeca::refresh_head(context_.connection, std::move(key));
+}
+
+Task<Result<WallTime>> VersionClient::read_cluster_time(ObjectKey key) {
+  ClusterConnection& connection = context_.connection;
+  const TimePoint deadline = connection.get_runtime().get_time() + kRetryTimeout;
+  DODECA_CO_RETURN_IF_ERROR(co_await wait_for_placement(connection, deadline));
+  const GroupRoute route = make_route(connection, key);
+  std::vector<WallTime> times;
+  const auto send = [&](HolderIndex slot) {
+    return connection.get_rpc_client().prepare_call(route.holders[slot].address,
+                                                    GetWallTimeRequest{}, kReadRequestTimeout);
+  };
+  const auto handle = [&](HolderIndex /*slot*/, const GetWallTimeRequest::Response& response) {
+    times.push_back(response.time);
+    return ReplyOutcome::kAccepted;
+  };
+  const Status status =
+      co_await run_owner_round(connection, route, {.retry_deadline = deadline}, send, handle);
+  if (has_error_code(status, ErrorCode::kStaleEpoch))
+    co_return co_await read_cluster_time(std::move(key));
+  DODECA_CO_RETURN_IF_ERROR(status);
+  std::ranges::sort(times);
+  co_return times[(times.size() - 1) / 2];
+}
+
+}  // namespace dodeca

@@ -1,0 +1,54 @@
+#pragma once
+
+// The operations of versioned buckets that ObjectClient lacks. It reads a version by its kVersion
+// key, and its writes add versions. The errors are those of ObjectClient.
+
+#include "object/consensus/pending_write_finisher.h"
+#include "object/object_client.h"
+#include "protocol/bucket_protocol.h"
+#include "record/version_history.h"
+
+namespace dodeca {
+
+struct VersionChangeOptions {
+  bool bypasses_governance = false;
+  Requester* requester = nullptr;
+  // For the removal of several versions of a name. The caller then calls refresh_head once.
+  bool defers_refresh = false;
+};
+
+// Thread-confined. Only set_versioning may be called for a bucket that has never had versioning.
+class VersionClient {
+ public:
+  VersionClient(ClusterConnection& connection, ObjectClient& objects)
+      : context_{connection}, objects_(objects) {}
+
+  // After a success, every write that begins follows the new state.
+  Task<Status> set_versioning(SetBucketVersioning change, const Requester* requester = nullptr);
+
+  // Removes the version `key` for good if `condition`, which may be empty, holds for it, and
+  // returns it. Returns nothing if it does not exist, and kPermissionDenied if it is locked.
+  Task<Result<std::optional<Version>>> remove_version(ObjectKey key, WriteCondition condition = {},
+                                                      VersionChangeOptions options = {});
+  // Changes the metadata or the lock of the version `key`, whether or not it is the latest. Returns
+  // kNotFound if it does not exist, and kPermissionDenied if its retention would be weakened.
+  Task<Status> revise_version(ObjectKey key, AttributeUpdate update,
+                              VersionChangeOptions options = {});
+  // Returns the version `key`, which may be a delete marker, or kNotFound.
+  Task<Result<WriteRecord>> read_version(ObjectKey key);
+  // Whoever reports that a version is absent calls this first, because its removal may have failed
+  // before it has changed the head.
+  Task<Status> refresh_head(ObjectKey key);
+
+  // Returns the median time of the owners of `key`, which no single clock can change.
+  Task<Result<WallTime>> read_cluster_time(ObjectKey key);
+
+  ObjectClient& get_object_client() const { return objects_; }
+
+ private:
+  ReadContext context_;
+  ObjectClient& objects_;
+  PendingWriteFinisher finisher_{context_};
+};
+
+}  // namespace dodeca

@@ -1,0 +1,53 @@
+#include "object/versioning/version_label.h"
+
+namespace dodeca {
+namespace {
+
+// The result follows the position of `base`, and precedes the unconditional writes that supersede
+// it. It is unique among the writes that follow `base`, because the id of a deleted one is not
+// reused.
+VersionId derive_history_id(const WriteRecord* base, const WriteId& record_id) {
+  if (base == nullptr) return {.write_id = record_id};
+  VersionId id = get_history_id(*base->version);
+  id.write_id = advance_id(id.write_id, (mix_bits(record_id.random) >> 24) + 1);
+  return id;
+}
+
+WallTime add_retention_period(WallTime time, const DefaultRetention& retention) {
+  using std::chrono::days, std::chrono::sys_days, std::chrono::year_month_day, std::chrono::years;
+  if (!retention.is_in_years) return time + days(retention.period);
+  const sys_days day = std::chrono::floor<days>(time);
+  return time + (sys_days(year_month_day(day) + years(retention.period)) - day);
+}
+
+}  // namespace
+
+void label_version(const ClusterMap& map, const ObjectKey& key, Version& version,
+                   const WriteRecord* base) {
+  const BucketVersioning* versioning = map.find_versioning(key.bucket);
+  if (versioning == nullptr || key.kind != KeyKind::kObject || !is_unversioned(version)) return;
+  const VersionId history_id = version.kind == WriteKind::kUnconditional
+                                   ? get_history_id(version)
+                                   : derive_history_id(base, version.tag.get_record_id());
+  version.extension =
+      VersionExtension{.history_id = history_id,
+                       .is_null_version = !versioning->is_enabled,
+                       .is_delete_marker = std::exchange(version.is_tombstone, false)};
+  ObjectAttributes& attributes = version.attributes;
+  const DefaultRetention& retention = versioning->default_retention;
+  if (retention.mode == RetentionMode::kNone || version.extension->is_delete_marker ||
+      attributes.lock->retention.mode != RetentionMode::kNone) {
+    return;
+  }
+  attributes.lock.modify_value().retention = {
+      retention.mode, add_retention_period(attributes.modification_time, retention)};
+}
+
+bool needs_head_refresh(const ClusterMap& map, const WriteRecord& record, const Tag& highest_tag) {
+  if (map.find_versioning(record.key.bucket) == nullptr || !find_version_key(record)) return false;
+  // A deletion from before the versioning can supersede a conditional write from after it.
+  return highest_tag > record.version->tag ||
+         (record.version->is_tombstone && record.version->kind != WriteKind::kGuard);
+}
+
+}  // namespace dodeca
