@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "record/index_name.h"
+#include "record/version_history.h"
 #include "report/report.h"
 #include "s3/request/object_metadata.h"
 
@@ -39,7 +41,7 @@ void FixityManifest::write_object(const ObjectFixity& object) {
   if (bucket == bucket_names_.end()) return;
   const ObjectAttributes& attributes = object.version.attributes;
   const std::optional<s3::Checksum> checksum = s3::find_checksum(attributes.metadata);
-  const Json line = {
+  Json line = {
       {"bucket", bucket->second},
       {"key", object.key.name},
       {"size_bytes", object.size},
@@ -50,6 +52,8 @@ void FixityManifest::write_object(const ObjectFixity& object) {
       {"verified_piece_count", object.count_verified_pieces()},
       {"verification_time",
        object.verified_slots.empty() ? Json() : Json(format_timestamp(object.verification_time))}};
+  if (connection_.get_map()->find_versioning(object.key.bucket) != nullptr)
+    line["version_id"] = format_version_id(get_version_id(*object.version.extension));
   // finish_file detects a failure.
   std::fputs(
       (line.dump(-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + '\n').c_str(),

@@ -5,6 +5,7 @@
 #include "map/key_description.h"
 #include "record/index_name.h"
 #include "record/tail_key.h"
+#include "record/version_history.h"
 
 namespace dodeca {
 namespace {
@@ -90,7 +91,7 @@ Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
   DODECA_RETURN_IF_ERROR(location);
 
   const std::optional<WriteRecord>& record = location->record;
-  const bool exists = record && !record->version->is_tombstone;
+  const bool exists = record && !is_deleted(*record->version);
   const Result<std::vector<ObjectLocation>> tails =
       locate_tails(client, exists ? *record : WriteRecord(), deadline);
   DODECA_RETURN_IF_ERROR(tails);
@@ -132,19 +133,20 @@ Json make_key_json(const ClusterMap& map, const ObjectKey& key) {
   if (const std::optional<TailId> tail = parse_tail_key(key))
     return make_key_json(map, tail->head_key);
   Json json = {{"bucket", find_bucket_name(map, key.bucket)}, {"key", key.name}};
-  if (key.kind != KeyKind::kObject) json["upload_id"] = format_upload_id(key.upload_id);
+  if (key.kind == KeyKind::kVersion) json["version_id"] = format_version_id(*key.version_id);
+  if (!is_object_or_version(key)) json["upload_id"] = format_upload_id(key.upload_id);
   if (key.kind == KeyKind::kPart) json["part_number"] = key.part_number;
   return json;
 }
 
 void add_lost_objects(Report& report, const AuditReport& audit) {
-  const auto object_count = std::ranges::count(audit.lost_keys, KeyKind::kObject, &ObjectKey::kind);
+  const auto object_count = std::ranges::count_if(audit.lost_keys, is_object_or_version);
   report.json["lost_object_count"] = object_count;
   report.json["lost_objects"] = Json::array();
   report.json["lost_parts"] = Json::array();
   if (object_count > 0) report.add_line("{} lost.", format_count(object_count, "object"));
   for (const ObjectKey& key : audit.lost_keys) {
-    report.json[key.kind == KeyKind::kObject ? "lost_objects" : "lost_parts"].push_back(
+    report.json[is_object_or_version(key) ? "lost_objects" : "lost_parts"].push_back(
         make_key_json(*audit.map, key));
     report.add_line("Lost, with fewer than 8 intact pieces: {}", describe_key(*audit.map, key));
   }

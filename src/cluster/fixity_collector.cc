@@ -2,6 +2,7 @@
 
 #include "codec/erasure_code.h"
 #include "record/tail_key.h"
+#include "record/version_history.h"
 
 namespace dodeca {
 namespace {
@@ -32,10 +33,12 @@ void FixityCollector::add_page(ShardId shard, const std::vector<AuditedRecord>& 
                                WallTime time) {
   for (const AuditedRecord& audited : records) {
     const WriteRecord& record = audited.record;
-    if (!record.version) continue;
-    ObjectFixity& object = groups_[shard.group].objects[record.key];
+    const std::optional<ObjectKey> key =
+        record.key.kind == KeyKind::kVersion ? record.key : find_version_key(record);
+    if (!record.version || !key) continue;
+    ObjectFixity& object = groups_[shard.group].objects[*key];
     if (record.version->tag > object.version.tag) {
-      object = {record.key, *record.version, record.get_object_size()};
+      object = {make_head_key(record.key), *record.version, record.get_object_size()};
       for (std::size_t index = 0;
            record.has_tails() && index < record.blobs.front().manifest->tails.size(); ++index) {
         object.tail_keys.push_back(make_tail_key(record.key, record.blobs.front(), index));
@@ -59,9 +62,9 @@ void FixityCollector::finish_shard(ShardId shard, bool has_failed) {
   if (++group.finished_count < kSlotCount) return;
   if (kSlotCount - group.failed_count < kReadQuorum) ++incomplete_group_count_;
   for (const auto& [key, object] : group.objects) {
-    if (object.version.is_tombstone) continue;
+    if (is_deleted(object.version)) continue;
     if (key.bucket == kTailBucket) {
-      tails_[key] = {object.count_verified_pieces(), object.verification_time};
+      tails_[object.key] = {object.count_verified_pieces(), object.verification_time};
     } else if (!object.tail_keys.empty()) {
       heads_.push_back(object);
     } else {

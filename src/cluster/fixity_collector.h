@@ -6,7 +6,7 @@
 
 namespace dodeca {
 
-// What an audit has found for the latest version of one object.
+// What an audit has found for one object, or for one version in a versioned bucket.
 struct ObjectFixity {
   // Returns the lowest number of verified blocks in any row.
   int count_verified_pieces() const;

@@ -94,4 +94,16 @@ std::optional<WallSeconds> parse_xml_date(std::string_view text) {
   return parse_amz_date(compact_text + 'Z');
 }
 
+std::optional<WallSeconds> parse_iso_date(std::string_view text) {
+  constexpr std::size_t kOffsetSize = 6;
+  if (text.ends_with('Z') || text.size() < kOffsetSize) return parse_xml_date(text);
+  const std::string_view offset = text.substr(text.size() - kOffsetSize);
+  text.remove_suffix(kOffsetSize);
+  const std::optional<WallSeconds> local_time = parse_xml_date(std::string(text) + 'Z');
+  const std::optional<WallSeconds> offset_time =
+      parse_xml_date(fmt::format("1970-01-01T{}:00Z", offset.substr(1)));
+  if (!local_time || !offset_time || (offset[0] != '+' && offset[0] != '-')) return std::nullopt;
+  return *local_time + (offset[0] == '+' ? -1 : 1) * offset_time->time_since_epoch();
+}
+
 }  // namespace dodeca

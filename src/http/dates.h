@@ -31,5 +31,7 @@ inline std::string format_xml_date(WallTime time) {
 }
 // Accepts any number of fractional digits, and ignores them.
 std::optional<WallSeconds> parse_xml_date(std::string_view text);
+// Like parse_xml_date, but the zone may also be an offset such as "+02:00".
+std::optional<WallSeconds> parse_iso_date(std::string_view text);
 
 }  // namespace dodeca

@@ -12,6 +12,8 @@ std::string describe_key(const ClusterMap& map, const ObjectKey& key) {
   }
   std::string text = find_bucket_name(map, key.bucket) + "/" + key.name;
   if (key.kind == KeyKind::kObject) return text;
+  if (key.kind == KeyKind::kVersion)
+    return fmt::format("version {} of {}", format_version_id(*key.version_id), text);
   if (key.is_register()) return "a register of " + text;
   text = fmt::format("upload {} to {}", format_upload_id(key.upload_id), text);
   return key.kind == KeyKind::kPart ? fmt::format("part {} of {}", key.part_number, text) : text;

@@ -16,6 +16,10 @@ inline ObjectKey make_version_key(const ObjectKey& key, const VersionId& id) {
 
 inline ObjectKey make_head_key(const ObjectKey& key) { return {key.bucket, key.name}; }
 
+inline bool is_object_or_version(const ObjectKey& key) {
+  return key.kind == KeyKind::kObject || key.kind == KeyKind::kVersion;
+}
+
 // Returns whether `version` was written while its bucket had no versioning. It is a null version.
 inline bool is_unversioned(const Version& version) {
   return !version.extension->history_id && !version.extension->is_link;
@@ -53,6 +57,12 @@ inline std::optional<ObjectKey> find_version_key(const WriteRecord& record) {
       record.version->extension->is_link || record.version->kind == WriteKind::kWithdrawal) {
     return std::nullopt;
   }
+  return make_version_key(record.key, get_version_id(*record.version->extension));
+}
+
+// Returns the key by which a report names `record` to an operator.
+inline ObjectKey get_reported_key(const WriteRecord& record) {
+  if (!record.version || !record.version->extension->history_id) return record.key;
   return make_version_key(record.key, get_version_id(*record.version->extension));
 }
 

@@ -4,6 +4,10 @@
 #include "cluster/attempt_query.h"
 #include "object/list/listing.h"
 
+namespace dodeca {
+class VersionClient;
+}
+
 namespace dodeca::s3 {
 
 // What the S3 layer uses of a cluster.
@@ -35,6 +39,8 @@ class Backend {
   virtual void submit_attempt_query(AttemptQuery& query) = 0;
   virtual Task<Status> wait_for_attempt_query(const AttemptQuery& query) = 0;
   virtual ObjectClient& get_object_client() = 0;
+  // Null only if no bucket of this backend can have versioning.
+  virtual VersionClient* find_version_client() { return nullptr; }
 
   // Returns a setting of a bucket as of the local map, or null if it has none.
   template <ConfigurationSection Section>

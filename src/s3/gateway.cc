@@ -5,6 +5,7 @@
 #include "object/bucket_change.h"
 #include "object/bucket_deletion.h"
 #include "object/multipart/upload_expiry.h"
+#include "object/versioning/version_client.h"
 #include "s3/authorization/access_sections.h"
 #include "s3/s3_service.h"
 
@@ -51,6 +52,7 @@ class ClusterBackend final : public s3::Backend {
     });
   }
   ObjectClient& get_object_client() override { return *client_; }
+  VersionClient* find_version_client() override { return &version_client_; }
 
   // Neither this nor a change of a setting is repeated after a pause: it might undo a later write.
   Task<Status> create_bucket(std::string name, std::string owner, ChangeOrigin origin,
@@ -102,6 +104,7 @@ class ClusterBackend final : public s3::Backend {
   ClusterConnection connection_;
   MapConfirmation confirmation_{connection_};
   std::unique_ptr<ObjectClient> client_;
+  VersionClient version_client_{connection_, *client_};
   s3::MemoryPool running_listings_{connection_.get_runtime(), kMaxRunningListingCount};
   TaskScope tasks_;
 };

@@ -118,7 +118,7 @@ Task<Result<EpochResponse>> CatalogService::handle_request(ChangeBucketRequest r
     co_return EpochResponse{context_.map.epoch};
   }
   if (auto* change = std::get_if<SetBucketVersioning>(&request.change)) {
-    const Result<Epoch> epoch = co_await commit_bucket_command(
+    const Result<Epoch> epoch = co_await commit_catalog_command(
         command::SetBucketVersioning{change->bucket, change->is_enabled, change->object_lock},
         change->origin);
     DODECA_CO_RETURN_IF_ERROR(epoch);

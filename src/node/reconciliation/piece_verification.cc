@@ -1,5 +1,6 @@
 #include "node/reconciliation/piece_verification.h"
 
+#include "record/version_history.h"
 #include "runtime/work_scheduler.h"
 
 namespace dodeca {
@@ -85,7 +86,7 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
     ++response.record_count;
     auto missing_row_ranges = list_missing_row_ranges({first_result, result});
     const bool is_intact = missing_row_ranges.empty();
-    if (lists_objects && record.key.kind == KeyKind::kObject) {
+    if (lists_objects && is_object_or_version(record.key)) {
       response.object_records.push_back({record, is_intact});
       if (!is_intact)
         response.object_records.back().missing_row_ranges = std::move(missing_row_ranges);
@@ -96,7 +97,7 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
       }
     } else if (const auto current = co_await store.fetch_write(shard, record.id);
                !current || *current) {
-      response.damaged_keys.push_back(record.key);
+      response.damaged_keys.push_back(get_reported_key(record));
     }
   }
   co_return response;

@@ -52,7 +52,8 @@ Task<Status> LossTracker::update_lost_version(const WriteRecord& record) {
       co_await store.run_lookups([&] { return store.find_key_state(shard_.id, key); });
   DODECA_CO_RETURN_IF_ERROR(state);
   if (skipped_writes_.confirm_version(record.id, context_.runtime.get_time()) &&
-      skipped_writes_.set_lost(record.id, record.key, state->highest_tag == record.version->tag)) {
+      skipped_writes_.set_lost(record.id, get_reported_key(record),
+                               state->highest_tag == record.version->tag)) {
     log_error("bucket_id={} key=\"{}\" in group={} has fewer than {} pieces",
               to_integer(record.key.bucket), record.key.name, to_integer(shard_.id.group),
               kDataSlotCount);

@@ -36,7 +36,8 @@ Task<Result<AssembledObject>> repeat_completion(ObjectClient& client, ObjectKey 
   // The tombstone of the upload may have reached fewer owners than the object.
   const Status status = co_await close_open_upload(client, upload_key);
   if (!has_error_code(status, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(status);
-  co_return AssembledObject{std::move(object->blobs), std::move(object->version->attributes)};
+  co_return AssembledObject{std::move(object->blobs), std::move(object->version->attributes),
+                            std::move(object->version->extension)};
 }
 
 // `rejection` says that the upload stays open, so it holds only if no earlier completion takes
@@ -114,9 +115,10 @@ Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey up
         !condition || condition(attributes) ? assembler(*upload) : make_condition_error();
     if (!object) co_return co_await reject_completion(client, upload_key, object.error());
     object->attributes.upload_id = upload_key.upload_id;
-    const Status status =
-        co_await client.link_blobs(key, object->blobs, object->attributes, condition, requester,
-                                   select_linked_parts(std::move(upload->parts), *object));
+    Version version;
+    const Status status = co_await client.link_blobs(
+        key, object->blobs, object->attributes, condition, requester,
+        select_linked_parts(std::move(upload->parts), *object), &version);
     // A replacement or an abort has followed the listing. The next listing shows which.
     const bool is_freed = has_error_code(status, ErrorCode::kFailedPrecondition);
     if (is_freed || has_error_code(status, ErrorCode::kAlreadyExists)) {
@@ -128,6 +130,7 @@ Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey up
     if (has_error_code(status, ErrorCode::kConditionFailed))
       co_return co_await reject_completion(client, upload_key, status.error());
     DODECA_CO_RETURN_IF_ERROR(status);
+    object->extension = std::move(version.extension);
     co_return object;
   }
   co_return make_error(

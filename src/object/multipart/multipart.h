@@ -28,6 +28,7 @@ Task<Status> check_upload_incomplete(
 struct AssembledObject {
   std::vector<BlobReference> blobs;
   ObjectAttributes attributes;
+  Boxed<VersionExtension> extension;  // Set by complete_upload.
 };
 
 // Selects the parts of the object. Its error ends the completion, which then has no effect.

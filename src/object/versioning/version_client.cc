@@ -68,6 +68,7 @@ class RemovalCommand final : public VersionCommand {
 
   Task<Status> extend_value(Proposer& proposer) override {
     Version removal = derive_replacing_version(proposer.paxos, proposer.record);
+    removal.attributes.superseded_date = {};  // Owners merge only those of heads.
     // Until the head shows the removal, conditional writes can replace the null version. They all
     // precede the removal.
     if (*proposer.record.key.version_id == kNullVersionId)
@@ -109,6 +110,7 @@ class VersionRevisionCommand final : public VersionCommand {
         versioning->has_object_lock)
       base = {std::max(base.epoch, map->epoch), base.counter + 1, id};
     Version version = revision_;
+    version.attributes.superseded_date = {};  // Owners merge only those of heads.
     assign_derived_tag(version, WriteKind::kTagRevision, base,
                        {get_last_revision_counter(base) + 1, id});
     proposer.append_own_entry(std::move(version), /*has_stored_base=*/true);

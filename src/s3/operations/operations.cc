@@ -1,6 +1,7 @@
 #include "s3/operations/operations.h"
 
 #include "s3/authorization/authorizer.h"
+#include "s3/operations/versioning/version_access.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -67,10 +68,15 @@ S3Failure convert_read_error(const Error& error, std::string_view key) {
 }
 
 Task<S3Result<WriteRecord>> read_record(OperationContext& context, CachePolicy policy) {
-  Result<WriteRecord> record =
-      co_await context.get_object_client().get_record(context.get_object_key(), policy);
-  if (!record) co_return convert_read_error(record.error(), context.request.key);
+  S3Result<ObjectKey> key = context.get_object_key();
+  if (const auto id = context.request.find_parameter("versionId"))
+    key = co_await select_version(context.backend, std::move(*key), *id);
+  DODECA_CO_RETURN_IF_ERROR(key);
+  Result<WriteRecord> record = co_await context.get_object_client().get_record(*key, policy);
+  if (!record)
+    co_return co_await explain_read_error(context.backend, std::move(*key), record.error());
   DODECA_CO_RETURN_IF_ERROR(context.access.authorize_object(record->version->attributes));
+  DODECA_CO_RETURN_IF_ERROR(check_not_delete_marker(*record->version));
   co_return std::move(*record);
 }
 

@@ -74,7 +74,7 @@ using OperationTask = Task<S3Result<HttpResponse>>;
 
 // Converts an error of get_record or open_object.
 S3Failure convert_read_error(const Error& error, std::string_view key);
-// Returns the latest version of the object that the request names, and authorizes the access to it.
+// Returns the version of the object that the request names, and authorizes the access to it.
 Task<S3Result<WriteRecord>> read_record(OperationContext& context,
                                         CachePolicy policy = CachePolicy::kValidate);
 // The cluster is one account, which owns every bucket and object.

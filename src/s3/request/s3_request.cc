@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 
+#include "record/index_name.h"
 #include "s3/request/addressing.h"
 
 namespace dodeca::s3 {
@@ -54,9 +55,8 @@ S3Status validate_key(std::string_view key) {
 }
 
 S3Status validate_version_id(std::string_view version_id) {
-  if (version_id == "null") return {};
-  return make_s3_error(kNotImplemented, "versioning is not implemented: version id={} must be null",
-                       version_id);
+  if (parse_version_id(version_id)) return {};
+  return make_argument_error("versionId", version_id, "is not a valid version id");
 }
 
 S3Result<Resource> parse_resource(std::string_view target) {

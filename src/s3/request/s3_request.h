@@ -23,7 +23,6 @@ struct Resource {
 // Parses a percent-encoded path with an optional query.
 S3Result<Resource> parse_resource(std::string_view target);
 S3Status validate_key(std::string_view key);
-// Accepts only "null", the version id of every object in a bucket without versioning.
 S3Status validate_version_id(std::string_view version_id);
 
 inline bool is_read_method(std::string_view method) { return method == "GET" || method == "HEAD"; }

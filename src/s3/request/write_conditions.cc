@@ -31,6 +31,15 @@ S3Failure WriteConditions::convert_error(const Error& error) const {
 
 S3Status WriteConditions::evaluate(const ObjectAttributes* attributes) const {
   const std::string& key = context_.request.key;
+  if (context_.key_scope.is_append_only) {
+    const MapPointer map = context_.backend.get_map();
+    const BucketVersioning* versioning = map->find_versioning(context_.bucket_id);
+    if (versioning != nullptr && !versioning->is_enabled) {
+      return make_s3_error(kAccessDenied,
+                           "the access key is append-only, and while versioning is suspended, a "
+                           "write can replace an earlier null version");
+    }
+  }
   if (attributes == nullptr) {
     if (if_match_) return convert_read_error({ErrorCode::kNotFound}, key);
     return {};

@@ -78,6 +78,25 @@ S3Result<XmlElement> convert_element(pugi::xml_node node, int depth, std::size_t
 
 }  // namespace
 
+const XmlElement* XmlElement::find_child(std::string_view child_name) const {
+  const auto child = std::ranges::find(children, child_name, &XmlElement::name);
+  return child == children.end() ? nullptr : &*child;
+}
+
+std::optional<std::string_view> XmlElement::find_text(std::string_view child_name) const {
+  const XmlElement* child = find_child(child_name);
+  return child != nullptr ? std::optional(trim_whitespace(child->text)) : std::nullopt;
+}
+
+S3Status XmlElement::check_child_names(std::initializer_list<std::string_view> names) const {
+  for (const XmlElement& child : children) {
+    if (std::ranges::count(names, child.name) == 0 || find_child(child.name) != &child)
+      return make_s3_error(kMalformedXml, "{} has an unknown or repeated element={}", name,
+                           child.name);
+  }
+  return {};
+}
+
 S3Result<XmlElement> parse_xml(std::string_view text, std::string_view root_name,
                                std::size_t max_element_count) {
   if (!has_valid_characters(text)) {

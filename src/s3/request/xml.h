@@ -10,6 +10,12 @@ inline constexpr int kMaxXmlDepth = 8;
 inline constexpr std::size_t kMaxXmlElementCount = 10'000;
 
 struct XmlElement {
+  // These two take the first child called `child_name`. The text is without surrounding whitespace.
+  const XmlElement* find_child(std::string_view child_name) const;
+  std::optional<std::string_view> find_text(std::string_view child_name) const;
+  // Returns MalformedXML unless each child has another one of `names`.
+  S3Status check_child_names(std::initializer_list<std::string_view> names) const;
+
   std::string name;
   std::string text;  // All of its own character data.
   std::vector<XmlElement> children;

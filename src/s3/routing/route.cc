@@ -23,7 +23,12 @@ Names get_payload_headers() {
 }
 
 Names get_new_object_headers() {
-  return {"x-amz-acl", "x-amz-storage-class=STANDARD", "x-amz-tagging"};
+  return {"x-amz-acl",
+          "x-amz-storage-class=STANDARD",
+          "x-amz-tagging",
+          "x-amz-object-lock-legal-hold",
+          "x-amz-object-lock-mode",
+          "x-amz-object-lock-retain-until-date"};
 }
 
 Names get_write_condition_headers() { return {"if-match", "if-none-match=*"}; }

@@ -6,20 +6,22 @@
 #include "s3/operations/copy/copy_operations.h"
 #include "s3/operations/cors/cors_operations.h"
 #include "s3/operations/list/list_operations.h"
+#include "s3/operations/lock/lock_operations.h"
 #include "s3/operations/multipart/multipart_operations.h"
 #include "s3/operations/object/object_operations.h"
 #include "s3/operations/policy/policy_operations.h"
 #include "s3/operations/tagging/tagging_operations.h"
+#include "s3/operations/versioning/versioning_operations.h"
 
 namespace dodeca::s3 {
 namespace {
 
 // One entry per directory of s3/operations/.
 constexpr std::array kRouteFactories = {
-    make_acl_routes,       make_policy_routes, make_tagging_routes,
-    make_multipart_routes, make_copy_routes,   make_object_routes,
-    make_cors_routes,      make_bucket_routes, make_bucket_tagging_routes,
-    make_list_routes,
+    make_acl_routes,       make_policy_routes,     make_tagging_routes,
+    make_multipart_routes, make_copy_routes,       make_object_routes,
+    make_cors_routes,      make_bucket_routes,     make_bucket_tagging_routes,
+    make_list_routes,      make_versioning_routes, make_lock_routes,
 };
 
 // A route precedes those with fewer selectors. The frequent ones, for objects, come first.

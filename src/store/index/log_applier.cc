@@ -279,8 +279,7 @@ void LogApplier::remove_write(ShardStatus& shard, WriteId id, RemovalOptions opt
   set_part_write_present(tables_, group, record, false);
   ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
   if (record.version) {
-    erase_from_version_entry(shard, key, record);
-    erase_version(key, get_key_version(record));
+    erase_from_entries(shard, key, record);
     if (!options.ignores_parts) update_part_garbage_epochs(shard, record);
   } else {
     tables_.decrease_counter(key.staged_write_count, 1, "staged_write_count");

@@ -114,9 +114,12 @@ class LogApplier {
                                                                   const WriteRecord& record);
   std::optional<Epoch> find_history_garbage_epoch(GroupId group, const WriteEntry& write);
   void collect_history_write(ShardStatus& shard, const WriteRecord& record, Epoch horizon);
-  // Takes `record`, whose write is being removed, out of the entry of its version.
-  void erase_from_version_entry(ShardStatus& shard, const ObjectKeyEntry& key,
-                                const WriteRecord& record);
+  // Returns whether the entry of the head has a record of the version `key`.
+  bool is_version_in_head(GroupId group, const ObjectKey& key);
+  // Must follow when `record` leaves the entry of its head.
+  void update_version_removal(ShardStatus& shard, const WriteRecord& record);
+  // Takes `record`, whose write is being removed, out of `key` and of the entry of its version.
+  void erase_from_entries(ShardStatus& shard, ObjectKeyEntry& key, const WriteRecord& record);
   static void erase_version(ObjectKeyEntry& key, const KeyVersion& version);
 
   // log_applier_dates.cc

@@ -53,23 +53,41 @@ void LogApplier::drop_history_version(ShardStatus& shard, ObjectKeyEntry& key, K
   const auto entries = find_entries(shard.id.group, record);
   if (entries.empty()) return remove_write(shard, version.id);
   update_garbage_epoch(shard, make_version_key(record.key, {}), *entries.front(), version.id);
+  update_version_removal(shard, record);
 }
 
-void LogApplier::erase_from_version_entry(ShardStatus& shard, const ObjectKeyEntry& key,
-                                          const WriteRecord& record) {
-  ObjectKeyEntry* entry = find_version_entry(shard.id.group, key, record);
-  if (entry == nullptr || !contains_version(*entry, get_key_version(record))) return;
-  erase_version(*entry, get_key_version(record));
-  update_lowest_versions(shard, *find_version_key(record), *entry);
+void LogApplier::update_version_removal(ShardStatus& shard, const WriteRecord& record) {
+  if (const std::optional<ObjectKey> key = find_version_key(record))
+    update_lowest_versions(shard, *key, get_key_entry(shard.id.group, *key));
+}
+
+bool LogApplier::is_version_in_head(GroupId group, const ObjectKey& key) {
+  return std::ranges::any_of(
+      get_key_entry(group, make_head_key(key)).versions, [&](const KeyVersion& version) {
+        const std::optional<WriteEntry>& write = tables_.get_entry(group, version.id).write;
+        return write && find_version_key(tables_.decode_record(*write)) == key;
+      });
+}
+
+void LogApplier::erase_from_entries(ShardStatus& shard, ObjectKeyEntry& key,
+                                    const WriteRecord& record) {
+  ObjectKeyEntry* version_key = find_version_entry(shard.id.group, key, record);
+  erase_version(key, get_key_version(record));
+  if (version_key == nullptr) return;
+  erase_version(*version_key, get_key_version(record));
+  update_version_removal(shard, record);
 }
 
 std::optional<Epoch> LogApplier::find_history_garbage_epoch(GroupId group,
                                                             const WriteEntry& write) {
   const WriteRecord record = tables_.decode_record(write);
+  // Without the removal, an owner that gets the record of the head would restore its version.
+  const bool is_collectable = write.is_tombstone && !(record.key.kind == KeyKind::kVersion &&
+                                                      is_version_in_head(group, record.key));
   std::optional<Epoch> min_epoch;
   for (const ObjectKeyEntry* entry : find_entries(group, record)) {
     const std::optional<Epoch> epoch = dodeca::find_garbage_epoch(
-        entry->get_versions(), record.id, write.begin_epoch, write.is_tombstone);
+        entry->get_versions(), record.id, write.begin_epoch, is_collectable);
     if (epoch) min_epoch = std::min(*epoch, min_epoch.value_or(*epoch));
   }
   return min_epoch;

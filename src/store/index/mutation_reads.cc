@@ -59,7 +59,8 @@ void load_record(IndexTables& tables, GroupId group, const WriteRecord& record,
       load_history(tables, group, *version_key, 1);
     if (record.key.kind == KeyKind::kObject && !key.has_history)
       load_history(tables, group, make_version_key(record.key, kNullVersionId), 1);
-    if (record.key.kind == KeyKind::kVersion) get_visible_entry(tables, group, record.key);
+    if (record.key.kind == KeyKind::kVersion)
+      load_history(tables, group, make_head_key(record.key), 1);
   }
   if (!record.version || key.versions.empty()) return;
   // For LogApplier::merge_superseded_dates.

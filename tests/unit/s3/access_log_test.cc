@@ -74,7 +74,7 @@ TEST_F(AccessLogTest, RecordsEachKeyOfABatchDeletion) {
                 "<Delete><Quiet>true</Quiet><Object><Key>a</Key></Object><Object><Key>b</"
                 "Key><VersionId>1</VersionId></Object></Delete>"},
                {{{"operation", "DeleteObject"}, {"key", "a"}, {"status", 204}},
-                {{"key", "b"}, {"error", "NotImplemented"}},
+                {{"key", "b"}, {"error", "InvalidArgument"}},
                 {{"operation", "DeleteObjects"}, {"status", 200}}});
 }
 

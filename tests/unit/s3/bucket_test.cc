@@ -106,7 +106,7 @@ TEST_F(BucketTest, DeletesSeveralObjects) {
     </Delete>
   )");
   EXPECT_THAT(response.select_texts("//Deleted/Key"), ElementsAre("a&b", " ", "a<b", "missing"));
-  EXPECT_THAT(response.select_texts("//Error/Code"), ElementsAre("NotImplemented"));
+  EXPECT_THAT(response.select_texts("//Error/Code"), ElementsAre("InvalidArgument"));
   EXPECT_THAT(send_request({"GET", "/bucket"}).select_texts("//Key"), ElementsAre("a", "c"));
 
   const std::string quiet = "<Delete><Quiet>true</Quiet><Object><Key>c</Key></Object></Delete>";
@@ -147,8 +147,8 @@ TEST_F(BucketTest, InvalidXmlDeletesNothing) {
   }
   EXPECT_EQ(delete_objects(make_document("a") + std::string(kMaxXmlSize, ' ')).get_outcome(),
             "400 EntityTooLarge");
-  EXPECT_EQ(delete_objects(make_document("a</Key><ETag>b</ETag><Key>")).get_outcome(),
-            "501 NotImplemented");
+  EXPECT_EQ(delete_objects(make_document("a</Key><Owner>b</Owner><Key>")).get_outcome(),
+            "400 MalformedXML");
   EXPECT_EQ(get_content("a"), "content");
 }
 

@@ -122,7 +122,7 @@ TEST_F(CompatibilityTest, RejectsInputThatMaySelectAMissingFeature) {
       {"PUT", "/bucket/a?futureSubresource="},
       {"PUT", "/bucket/a?torrent=1"},
       {"DELETE", "/bucket?website="},
-      {"DELETE", "/bucket/a", {{"x-amz-if-match-size", "1"}}},
+      {"DELETE", "/bucket/a", {{"x-amz-if-match-initiated-time", "1"}}},
       {"DELETE", "/bucket/a", {{"if-unmodified-since", "Fri, 24 May 2002 00:00:00 GMT"}}},
       {"GET", "/bucket/a", {{"x-amz-server-side-encryption-customer-algorithm", "AES256"}}},
       {"PUT", "/bucket/a", {{"x-amz-object-lock-future", "1"}}},

@@ -366,7 +366,7 @@ TEST_F(HttpTest, ErrorDocumentsRepeatBoundedInput) {
        "/bucket?delete=",
        {},
        "<Delete><Object><Key>a</Key><VersionId>" + text + "</VersionId></Object></Delete>"});
-  EXPECT_THAT(deletion.select_texts("//Error/Code"), testing::ElementsAre("NotImplemented"));
+  EXPECT_THAT(deletion.select_texts("//Error/Code"), testing::ElementsAre("InvalidArgument"));
   EXPECT_LT(deletion.body.size(), 64 << 10);
 }
 

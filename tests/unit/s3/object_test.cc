@@ -308,16 +308,11 @@ TEST_F(ObjectTest, RejectsInvalidKeys) {
 TEST_F(ObjectTest, NeverIgnoresAnUnimplementedFeature) {
   put_object("a", kContent);
   std::vector<Request> requests = {
-      {"DELETE", "/bucket?website="},
-      {"POST", "/bucket"},
-      {"POST", "/bucket/a?restore="},
-      {"PUT", "/bucket/a?partNumber=1"},
-      {"PUT", "/bucket?versioning="},
-      {"GET", "/bucket?website="},
-      {"PUT", "/other", {{"x-amz-bucket-object-lock-enabled", "true"}}}};
+      {"DELETE", "/bucket?website="},  {"POST", "/bucket"},
+      {"POST", "/bucket/a?restore="},  {"PUT", "/bucket/a?partNumber=1"},
+      {"PUT", "/bucket?replication="}, {"GET", "/bucket?website="}};
   for (const char* method : {"GET", "PUT", "DELETE"}) {
-    for (const std::string query :
-         {"torrent=", "attributes=", "retention=", "versionId=1", "x-amz-acl=public-read-write"}) {
+    for (const std::string query : {"torrent=", "restore=", "x-amz-acl=public-read-write"}) {
       requests.push_back({method, "/bucket/a?" + query});
     }
   }
@@ -327,7 +322,7 @@ TEST_F(ObjectTest, NeverIgnoresAnUnimplementedFeature) {
                                     {"x-amz-checksum-xxhash64", "AAAAAAAAAAA="},
                                     {"x-amz-copy-source-range", "bytes=0-0"},
                                     {"x-amz-grant-read", "id=a"},
-                                    {"x-amz-object-lock-mode", "COMPLIANCE"},
+                                    {"x-amz-website-redirect-location", "/b"},
                                     {"x-amz-server-side-encryption", "AES256"},
                                     {"x-amz-storage-class", "GLACIER"},
                                     {"x-amz-write-offset-bytes", "9"}}) {
@@ -394,7 +389,7 @@ TEST_F(ObjectTest, RejectsInvalidCopies) {
       {{{source, "missing/a"}}, "404 NoSuchBucket"},
       {{{source, "bucket"}}, "400 InvalidArgument"},
       {{{source, "bucket/b"}}, "400 InvalidRequest"},
-      {{{source, "bucket/a?versionId=1"}}, "501 NotImplemented"},
+      {{{source, "bucket/a?versionId=1"}}, "400 InvalidArgument"},
       {{{source, "bucket/a"}, {"x-amz-metadata-directive", "MERGE"}}, "400 InvalidArgument"},
       {{{source, "bucket/a"}, {source + "-if-unmodified-since", "2001-01-01T00:00:00Z"}},
        "400 InvalidArgument"},

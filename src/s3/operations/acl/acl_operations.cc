@@ -3,6 +3,7 @@
 #include "s3/authorization/authorizer.h"
 #include "s3/operations/policy/policy_operations.h"
 #include "s3/operations/section_operations.h"
+#include "s3/operations/versioning/version_access.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -164,8 +165,8 @@ OperationTask put_object_acl(OperationContext& context) {
     return true;
   };
   // Of two concurrent revisions of kind kTags, one replaces the other.
-  DODECA_CO_RETURN_IF_ERROR(co_await context.get_object_client().revise_version(
-      std::move(*record), RevisionKind::kMetadata, update, &context.requester));
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await revise_object(context, std::move(*record), update, RevisionKind::kMetadata));
   co_return HttpResponse(200);
 }
 

@@ -4,6 +4,7 @@
 
 #include "s3/authorization/authorizer.h"
 #include "s3/operations/acl/acl_operations.h"
+#include "s3/operations/lock/lock_operations.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -119,6 +120,7 @@ OperationTask create_bucket(OperationContext& context) {
         make_s3_error(kBucketAlreadyOwnedByYou, "bucket={} exists already", name),
         {{"BucketName", name}});
   }
+  DODECA_CO_RETURN_IF_ERROR(co_await apply_new_bucket_lock(context, is_existing));
   DODECA_CO_RETURN_IF_ERROR(co_await apply_new_bucket_acl(context, is_existing));
   HttpResponse response;
   response.add_header("Location", "/" + name);
@@ -135,7 +137,7 @@ OperationTask delete_bucket(OperationContext& context) {
       context.bucket_id, context.get_origin(), &context.requester);
   if (has_error_code(status, ErrorCode::kFailedPrecondition)) {
     co_return add_elements(
-        make_s3_error(kBucketNotEmpty, "bucket={} has objects", context.request.bucket),
+        make_s3_error(kBucketNotEmpty, "bucket={} has objects or versions", context.request.bucket),
         {{"BucketName", context.request.bucket}});
   }
   DODECA_CO_RETURN_IF_ERROR(status);
@@ -154,11 +156,6 @@ OperationTask get_bucket_location(OperationContext& context) {
   XmlWriter xml("LocationConstraint");
   if (context.region != kDefaultRegion) xml.add_text(context.region);
   co_return xml.finish_response();
-}
-
-OperationTask get_bucket_versioning(OperationContext& context) {
-  DODECA_CO_RETURN_IF_ERROR(co_await pass_deletion_fence(context.backend, context.bucket_id));
-  co_return XmlWriter("VersioningConfiguration").finish_response();
 }
 
 }  // namespace dodeca::s3

@@ -13,6 +13,5 @@ OperationTask create_bucket(OperationContext& context);
 OperationTask delete_bucket(OperationContext& context);
 OperationTask head_bucket(OperationContext& context);
 OperationTask get_bucket_location(OperationContext& context);
-OperationTask get_bucket_versioning(OperationContext& context);
 
 }  // namespace dodeca::s3

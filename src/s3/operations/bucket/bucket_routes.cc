@@ -20,6 +20,7 @@ std::vector<Route> make_bucket_routes() {
        .headers = join_names(
            {get_payload_headers(),
             {"x-amz-acl", "x-amz-bucket-namespace=global", "x-amz-bucket-object-lock-enabled=false",
+             "x-amz-bucket-object-lock-enabled=true",
              "x-amz-object-ownership=BucketOwnerEnforced"}})},
       {.name = "DeleteBucket",
        .method = "DELETE",
@@ -37,12 +38,6 @@ std::vector<Route> make_bucket_routes() {
        .action = {"s3:GetBucketLocation", kRead},
        .resource = kBucket,
        .operation = get_bucket_location},
-      {.name = "GetBucketVersioning",
-       .method = "GET",
-       .selector = "versioning",
-       .action = {"s3:GetBucketVersioning", kRead},
-       .resource = kBucket,
-       .operation = get_bucket_versioning},
   };
 }
 

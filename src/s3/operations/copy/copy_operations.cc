@@ -5,7 +5,9 @@
 #include "s3/authorization/authorizer.h"
 #include "s3/checksum/checksum_headers.h"
 #include "s3/limits/rate_limiter.h"
+#include "s3/operations/lock/lock_headers.h"
 #include "s3/operations/multipart/multipart_request.h"
+#include "s3/operations/versioning/version_access.h"
 #include "s3/request/object_metadata.h"
 #include "s3/request/preconditions.h"
 #include "s3/request/range_headers.h"
@@ -54,7 +56,8 @@ S3Result<const ChecksumAlgorithm*> select_copy_checksum(const S3Request& request
 }
 
 S3Status validate_self_copy(const S3Request& request, const Resource& source) {
-  if (source.path == request.path && request.find_header("x-amz-metadata-directive") != "REPLACE" &&
+  if (source.path == request.path && source.parameters.empty() &&
+      request.find_header("x-amz-metadata-directive") != "REPLACE" &&
       !request.find_header(kAlgorithmHeader) && !request.find_header("x-amz-storage-class")) {
     return make_s3_error(kInvalidRequest,
                          "a copy of key={} to itself requires x-amz-metadata-directive=REPLACE",
@@ -114,19 +117,25 @@ Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext&
   DODECA_CO_RETURN_IF_ERROR(range);
   const S3Result<BucketId> source_bucket = co_await find_bucket(context.backend, source.bucket);
   DODECA_CO_RETURN_IF_ERROR(source_bucket);
+  S3Result<ObjectKey> key = ObjectKey{*source_bucket, source.key};
+  // It is the only valid parameter.
+  if (!source.parameters.empty())
+    key = co_await select_version(context.backend, std::move(*key), source.parameters[0].value);
+  DODECA_CO_RETURN_IF_ERROR(key);
   DODECA_CO_RETURN_IF_ERROR(co_await context.reserve_memory(kInitialReservationSize));
   Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
-      {*source_bucket, source.key}, range->value_or(ByteRange()),
-      select_cache_policy(request, "x-amz-copy-source-"));
+      *key, range->value_or(ByteRange()), select_cache_policy(request, "x-amz-copy-source-"));
   if (!reader) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await confirm_bucket(context.backend, source.bucket, *source_bucket));
-    co_return convert_read_error(reader.error(), source.key);
+    co_return co_await explain_read_error(context.backend, std::move(*key), reader.error());
   }
 
   DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   const WriteRecord& record = (*reader)->get_record();
   DODECA_CO_RETURN_IF_ERROR(context.access.authorize_object(record.version->attributes));
+  if (record.version->extension->is_delete_marker)
+    co_return make_s3_error(kInvalidRequest, "the copy source is a delete marker");
   DODECA_CO_RETURN_IF_ERROR(validate_copy_conditions(request, record.version->attributes));
   const auto [begin, end] = (*reader)->get_interval();
   if (*range && (*range)->length != end - begin) {
@@ -189,6 +198,17 @@ OperationTask revise_metadata(OperationContext& context, ObjectReader& reader,
   co_return make_copy_response(*attributes, /*is_part=*/false);
 }
 
+HttpResponse add_version_headers(OperationContext& context, const ObjectReader& reader,
+                                 const Version& copy, HttpResponse response) {
+  add_written_version_header(*copy.extension, response);
+  if (const WriteRecord& source = reader.get_record();
+      is_versioned(context.backend, source.key.bucket)) {
+    response.add_header("x-amz-copy-source-version-id",
+                        format_version_id(get_version_id(*source.version->extension)));
+  }
+  return response;
+}
+
 // Writes an object or a part. `algorithm` may be null.
 OperationTask store_copy(OperationContext& context, ObjectReader& reader, ObjectKey key,
                          Metadata metadata, const ChecksumAlgorithm* algorithm) {
@@ -196,6 +216,8 @@ OperationTask store_copy(OperationContext& context, ObjectReader& reader, Object
   const auto [begin, end] = reader.get_interval();
   const StripeBuffer stripe_buffer(context.memory_budget, end - begin);
   const bool is_part = key.kind == KeyKind::kPart;
+  S3Result<Boxed<ObjectLock>> lock = co_await parse_lock_headers(context);
+  DODECA_CO_RETURN_IF_ERROR(lock);
   WriteConditions conditions(context);
   const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
       std::move(key), is_part ? nullptr : conditions.make_condition(), &context.requester);
@@ -205,11 +227,13 @@ OperationTask store_copy(OperationContext& context, ObjectReader& reader, Object
   DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   ObjectAttributes attributes =
       make_attributes(hasher.finish(), std::move(metadata), context.runtime.get_wall_time());
+  attributes.lock = std::move(*lock);
   const Status status = co_await writer->commit(attributes);
   if (!status) co_return conditions.convert_error(status.error());
   if (is_part) DODECA_CO_RETURN_IF_ERROR(co_await confirm_upload_incomplete(context));
   attributes.modification_time = writer->get_modification_time();
-  co_return make_copy_response(attributes, is_part);
+  co_return add_version_headers(context, reader, writer->get_version(),
+                                make_copy_response(attributes, is_part));
 }
 
 // Another checksum than the source's needs the bytes.
@@ -229,12 +253,17 @@ OperationTask link_copy(OperationContext& context, ObjectReader& reader, Metadat
                               metadata};
   if (const auto checksum = find_checksum(source.version->attributes.metadata))
     store_checksum(*checksum, attributes.metadata);
+  S3Result<Boxed<ObjectLock>> lock = co_await parse_lock_headers(context);
+  DODECA_CO_RETURN_IF_ERROR(lock);
+  attributes.lock = std::move(*lock);
   WriteConditions conditions(context);
   LinkedCopy copy{context.get_object_key(), std::move(attributes), conditions.make_condition(),
                   &context.requester};
   const Result<Version> version = co_await write_linked_copy(
       context.runtime, context.get_object_client(), source, std::move(copy));
-  if (version) co_return make_copy_response(version->attributes, /*is_part=*/false);
+  if (version)
+    co_return add_version_headers(context, reader, *version,
+                                  make_copy_response(version->attributes, /*is_part=*/false));
   if (version.error().code != ErrorCode::kFailedPrecondition)
     co_return conditions.convert_error(version.error());
   // The source has been replaced, and only its reader still keeps the bytes.
@@ -261,7 +290,10 @@ OperationTask copy_object(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(algorithm);
   WriteConditions conditions(context);
   if (!conditions.empty()) DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
-  if ((*reader)->get_record().key == context.get_object_key()) {
+  const bool is_self_copy = make_head_key((*reader)->get_record().key) == context.get_object_key();
+  // With versioning, it adds a version like any copy.
+  if (is_self_copy && !is_versioned(context.backend, context.bucket_id)) {
+    DODECA_CO_RETURN_IF_ERROR(co_await parse_lock_headers(context));
     // A revision directly follows its base, so the conditions apply to that.
     DODECA_CO_RETURN_IF_ERROR(conditions.evaluate(&(*reader)->get_record().version->attributes));
     co_return co_await run_with_keep_alive(context, revise_metadata(context, **reader, *algorithm));

@@ -1,6 +1,8 @@
 #include "s3/operations/list/list_operations.h"
 
+#include "object/versioning/version_listing.h"
 #include "s3/operations/multipart/multipart_request.h"
+#include "s3/operations/versioning/version_access.h"
 #include "s3/request/object_metadata.h"
 
 namespace dodeca::s3 {
@@ -16,7 +18,8 @@ struct Listing {
   }
   // Requires: the page is truncated.
   const std::string& get_last_name() const { return page.entries.back().name; }
-  HttpResponse finish_response(bool has_owners, bool has_versions);
+  void add_attributes(const ListEntry& entry, bool has_owner);
+  HttpResponse finish_response(bool has_owners);
   HttpResponse finish_with_common_prefixes();
 
   XmlWriter xml;
@@ -24,20 +27,21 @@ struct Listing {
   ListPage page;
 };
 
-HttpResponse Listing::finish_response(bool has_owners, bool has_versions) {
+void Listing::add_attributes(const ListEntry& entry, bool has_owner) {
+  xml.add_element("LastModified", format_xml_date(entry.modification_time));
+  const bool has_content = !entry.extension->is_delete_marker;
+  if (has_content) xml.add_element("ETag", quote_etag(entry.etag));
+  if (has_content) xml.add_element("Size", std::to_string(entry.size));
+  if (has_owner) add_owner_element(xml);
+  if (has_content) xml.add_element("StorageClass", "STANDARD");
+}
+
+HttpResponse Listing::finish_response(bool has_owners) {
   for (const ListEntry& entry : page.entries) {
     if (entry.is_common_prefix) continue;
-    xml.open_element(has_versions ? "Version" : "Contents");
+    xml.open_element("Contents");
     add_name("Key", entry.name);
-    if (has_versions) {
-      xml.add_element("VersionId", "null");
-      xml.add_element("IsLatest", "true");
-    }
-    xml.add_element("LastModified", format_xml_date(entry.modification_time));
-    xml.add_element("ETag", quote_etag(entry.etag));
-    xml.add_element("Size", std::to_string(entry.size));
-    if (has_owners) add_owner_element(xml);
-    xml.add_element("StorageClass", "STANDARD");
+    add_attributes(entry, has_owners);
     xml.close_element();
   }
   return finish_with_common_prefixes();
@@ -60,8 +64,8 @@ S3Result<ListQuery> parse_list_query(const OperationContext& context, std::strin
     if (!count_code_points(value)) {
       return make_argument_error(name, value, "must be UTF-8");
     }
-    // In the index name of an upload, NUL separates the key from the upload id.
-    if (kind == KeyKind::kUpload && value.find('\0') != value.npos) {
+    // In the index name of an upload or a version, NUL separates the key from the id.
+    if (kind != KeyKind::kObject && value.find('\0') != value.npos) {
       return make_argument_error(name, value, "must not contain NUL");
     }
   }
@@ -81,8 +85,8 @@ S3Result<ListQuery> parse_list_query(const OperationContext& context, std::strin
 }
 
 Task<S3Result<Listing>> begin_listing(OperationContext& context, std::string_view root_name,
-                                      std::string_view start_after,
-                                      KeyKind kind = KeyKind::kObject) {
+                                      std::string_view start_after, KeyKind kind = KeyKind::kObject,
+                                      ListFunction list = {}) {
   const S3Result<ListQuery> query = parse_list_query(context, start_after, kind);
   DODECA_CO_RETURN_IF_ERROR(query);
   Listing listing{XmlWriter(root_name),
@@ -90,7 +94,7 @@ Task<S3Result<Listing>> begin_listing(OperationContext& context, std::string_vie
   if (query->max_entry_count > 0) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await context.reserve_memory(query->max_entry_count * kReservedSizePerEntry));
-    Result<ListPage> page = co_await context.backend.list_objects(*query);
+    Result<ListPage> page = co_await (list ? list(*query) : context.backend.list_objects(*query));
     DODECA_CO_RETURN_IF_ERROR(page);
     DODECA_CHECK(!page->is_truncated || !page->entries.empty());
     listing.page = std::move(*page);
@@ -105,6 +109,24 @@ Task<S3Result<Listing>> begin_listing(OperationContext& context, std::string_vie
   if (listing.is_url_encoded) listing.xml.add_element("EncodingType", "url");
   listing.xml.add_element("IsTruncated", listing.page.is_truncated ? "true" : "false");
   co_return listing;
+}
+
+Task<Result<VersionPage>> read_version_page(Backend& backend, ListQuery query,
+                                            std::optional<VersionId> start_after_id) {
+  if (!is_versioned(backend, query.bucket)) {
+    query.kind = KeyKind::kObject;
+    const Result<ListPage> page = co_await backend.list_objects(query);
+    DODECA_CO_RETURN_IF_ERROR(page);
+    VersionPage versions{.is_truncated = page->is_truncated};
+    for (const ListEntry& entry : page->entries) versions.entries.push_back({entry, true});
+    // The listing has passed the fence of every change of the versioning.
+    if (!is_versioned(backend, query.bucket)) co_return versions;
+  }
+  co_return co_await list_versions(
+      *backend.find_version_client(),
+      [&](ListQuery part) { return backend.list_objects(std::move(part)); },
+      {query.bucket, query.prefix, query.delimiter, query.start_after, start_after_id,
+       query.max_entry_count});
 }
 
 // Returns the index name after which a listing of uploads starts.
@@ -126,7 +148,7 @@ OperationTask list_objects_v1(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(listing);
   listing->add_name("Marker", marker);
   if (listing->page.is_truncated) listing->add_name("NextMarker", listing->get_last_name());
-  co_return listing->finish_response(/*has_owners=*/true, /*has_versions=*/false);
+  co_return listing->finish_response(/*has_owners=*/true);
 }
 
 // A continuation token is the base64 of the last name of its page.
@@ -152,7 +174,7 @@ OperationTask list_objects_v2(OperationContext& context) {
   }
   const bool has_owners =
       is_equal_ignoring_case(request.find_parameter("fetch-owner").value_or(""), "true");
-  co_return listing->finish_response(has_owners, /*has_versions=*/false);
+  co_return listing->finish_response(has_owners);
 }
 
 OperationTask list_object_versions(OperationContext& context) {
@@ -160,15 +182,40 @@ OperationTask list_object_versions(OperationContext& context) {
   const std::string_view marker = request.find_parameter("key-marker").value_or("");
   const std::string_view version_marker = request.find_parameter("version-id-marker").value_or("");
   if (!version_marker.empty()) DODECA_CO_RETURN_IF_ERROR(validate_version_id(version_marker));
-  S3Result<Listing> listing = co_await begin_listing(context, "ListVersionsResult", marker);
+  if (marker.empty() && !version_marker.empty())
+    co_return make_argument_error("version-id-marker", version_marker, "requires a key-marker");
+  VersionPage versions;
+  const auto list = [&](ListQuery query) -> Task<Result<ListPage>> {
+    Result<VersionPage> page = co_await read_version_page(context.backend, std::move(query),
+                                                          parse_version_id(version_marker));
+    DODECA_CO_RETURN_IF_ERROR(page);
+    versions = std::move(*page);
+    co_return ListPage{{versions.entries.begin(), versions.entries.end()}, versions.is_truncated};
+  };
+  S3Result<Listing> listing =
+      co_await begin_listing(context, "ListVersionsResult", marker, KeyKind::kVersion, list);
   DODECA_CO_RETURN_IF_ERROR(listing);
+  XmlWriter& xml = listing->xml;
   listing->add_name("KeyMarker", marker);
-  listing->xml.add_element("VersionIdMarker", version_marker);
-  if (listing->page.is_truncated) {
-    listing->add_name("NextKeyMarker", listing->get_last_name());
-    listing->xml.add_element("NextVersionIdMarker", "null");
+  xml.add_element("VersionIdMarker", version_marker);
+  if (versions.is_truncated) {
+    const VersionEntry& last = versions.entries.back();
+    listing->add_name("NextKeyMarker", last.name);
+    // Unlike "null", a position remains valid if the client deletes that version.
+    if (!last.is_common_prefix)
+      xml.add_element("NextVersionIdMarker",
+                      format_version_id(last.history_id.value_or(kNullVersionId)));
   }
-  co_return listing->finish_response(/*has_owners=*/true, /*has_versions=*/true);
+  for (const VersionEntry& entry : versions.entries) {
+    if (entry.is_common_prefix) continue;
+    xml.open_element(entry.extension->is_delete_marker ? "DeleteMarker" : "Version");
+    listing->add_name("Key", entry.name);
+    xml.add_element("VersionId", format_version_id(get_version_id(*entry.extension)));
+    xml.add_element("IsLatest", entry.is_latest ? "true" : "false");
+    listing->add_attributes(entry, /*has_owner=*/true);
+    xml.close_element();
+  }
+  co_return listing->finish_with_common_prefixes();
 }
 
 OperationTask list_multipart_uploads(OperationContext& context) {

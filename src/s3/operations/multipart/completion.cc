@@ -237,8 +237,9 @@ S3Result<AssembledObject> assemble_object(const CompletionRequest& request,
                                           const OpenUpload& upload, WallTime time) {
   const S3Result<std::vector<const PartVersion*>> parts = select_parts(request, upload);
   DODECA_RETURN_IF_ERROR(parts);
-  AssembledObject object{
-      .attributes = {.modification_time = time, .metadata = upload.attributes.metadata}};
+  AssembledObject object{.attributes = {.modification_time = time,
+                                        .metadata = upload.attributes.metadata,
+                                        .lock = upload.attributes.lock}};
   for (const PartVersion* part : *parts) {
     if (part->blob) object.blobs.push_back(*part->blob);
   }

@@ -3,9 +3,11 @@
 #include "http/dates.h"
 #include "s3/abandonment/keep_alive.h"
 #include "s3/checksum/checksum_headers.h"
+#include "s3/operations/lock/lock_headers.h"
 #include "s3/operations/multipart/completion.h"
 #include "s3/operations/multipart/multipart_checksum.h"
 #include "s3/operations/multipart/multipart_request.h"
+#include "s3/operations/versioning/version_access.h"
 #include "s3/request/write_conditions.h"
 
 namespace dodeca::s3 {
@@ -92,6 +94,7 @@ OperationTask run_completion(OperationContext& context, const ObjectKey& upload_
   add_checksum_element(attributes.metadata, /*has_type=*/true, xml);
   HttpResponse response = xml.finish_response();
   response.add_header("ETag", quote_etag(attributes.etag));
+  add_written_version_header(*object->extension, response);
   co_return response;
 }
 
@@ -105,9 +108,12 @@ OperationTask create_multipart_upload(OperationContext& context) {
   const S3Result<UploadChecksum> checksum = parse_upload_checksum(request);
   DODECA_CO_RETURN_IF_ERROR(checksum);
   store_upload_checksum(*checksum, *metadata);
+  S3Result<Boxed<ObjectLock>> lock = co_await parse_lock_headers(context);
+  DODECA_CO_RETURN_IF_ERROR(lock);
   const Result<UploadId> upload_id = co_await context.get_object_client().create_upload(
-      context.get_object_key(),
-      {.modification_time = context.runtime.get_wall_time(), .metadata = std::move(*metadata)});
+      context.get_object_key(), {.modification_time = context.runtime.get_wall_time(),
+                                 .metadata = std::move(*metadata),
+                                 .lock = std::move(*lock)});
   DODECA_CO_RETURN_IF_ERROR(upload_id);
 
   XmlWriter xml = begin_response("InitiateMultipartUploadResult", request);

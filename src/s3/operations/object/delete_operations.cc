@@ -1,8 +1,9 @@
 #include "s3/abandonment/keep_alive.h"
 #include "s3/authorization/authorizer.h"
+#include "s3/operations/object/deletion.h"
 #include "s3/operations/object/object_operations.h"
+#include "s3/operations/versioning/version_access.h"
 #include "s3/reporting/cancellation_guard.h"
-#include "s3/request/write_conditions.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -12,14 +13,22 @@ constexpr int kConcurrentDeletionCount = 32;
 // Well below the 60 s after which the AWS clients abandon a request and repeat it.
 constexpr Duration kBatchTimeout = 15s;
 
-struct Deletion {
+// Of the elements that a result can have besides its key and its version id.
+constexpr std::size_t kMaxOutcomeSize = 512;
+
+struct BatchEntry {
   std::string key;
   std::optional<std::string> version_id;
+  DeletionConditions conditions;
   S3Status status;
+  std::optional<VersionId> delete_marker;  // That the deletion has written or removed.
 };
 
 struct DeletionBatch {
-  std::vector<Deletion> deletions;
+  std::vector<BatchEntry> deletions;
+  bool is_versioned = false;
+  // By key. The last of them refreshes the head.
+  std::map<std::string_view, int> remaining_version_counts;
   bool is_quiet = false;
   std::size_t next_index = 0;
   TimePoint deadline;
@@ -30,21 +39,17 @@ struct DeletionBatch {
   S3Status client_status;
 };
 
-S3Result<Deletion> parse_deletion(const XmlElement& object) {
-  Deletion deletion;
-  for (const XmlElement& field : object.children) {
-    if (field.name == "Key" && deletion.key.empty() && field.children.empty()) {
-      deletion.key = field.text;
-    } else if (field.name == "VersionId" && !deletion.version_id) {
-      deletion.version_id = field.text;
-    } else if (field.name == "ETag" || field.name == "LastModifiedTime" || field.name == "Size") {
-      return make_s3_error(kNotImplemented, "deletion on condition={} is not implemented",
-                           field.name);
-    } else {
-      return make_s3_error(kMalformedXml, "Object has an invalid element={}", field.name);
-    }
-  }
-  if (deletion.key.empty()) return make_s3_error(kMalformedXml, "each Object must have a Key");
+S3Result<BatchEntry> parse_deletion(const XmlElement& object) {
+  DODECA_RETURN_IF_ERROR(
+      object.check_child_names({"Key", "VersionId", "ETag", "LastModifiedTime", "Size"}));
+  const XmlElement* key = object.find_child("Key");
+  if (key == nullptr || key->text.empty() || !key->children.empty())
+    return make_s3_error(kMalformedXml, "each Object must have a Key");
+  S3Result<DeletionConditions> conditions = parse_deletion_conditions(
+      object.find_text("ETag"), object.find_text("LastModifiedTime"), object.find_text("Size"));
+  DODECA_RETURN_IF_ERROR(conditions);
+  BatchEntry deletion{.key = key->text, .conditions = std::move(*conditions)};
+  if (const XmlElement* id = object.find_child("VersionId")) deletion.version_id = id->text;
   deletion.status = validate_key(deletion.key);
   if (deletion.status && deletion.version_id) {
     deletion.status = validate_version_id(*deletion.version_id);
@@ -56,7 +61,7 @@ S3Result<DeletionBatch> parse_batch(const XmlElement& root) {
   DeletionBatch batch;
   for (const XmlElement& element : root.children) {
     if (element.name == "Object") {
-      S3Result<Deletion> deletion = parse_deletion(element);
+      S3Result<BatchEntry> deletion = parse_deletion(element);
       DODECA_RETURN_IF_ERROR(deletion);
       batch.deletions.push_back(std::move(*deletion));
     } else if (element.name == "Quiet") {
@@ -72,11 +77,28 @@ S3Result<DeletionBatch> parse_batch(const XmlElement& root) {
   return batch;
 }
 
+// Returns a failure of the cluster. A refusal is only the status of `entry`.
+Task<Status> run_entry(OperationContext& context, DeletionBatch& batch, BatchEntry& entry) {
+  ObjectKey key{context.bucket_id, entry.key};
+  const std::optional<VersionId> id = parse_version_id(entry.version_id.value_or(""));
+  if (id && batch.is_versioned) key = make_version_key(key, *id);
+  if (id && !batch.is_versioned && *id != kNullVersionId) co_return Status{};
+  Status status;
+  const auto marker =
+      co_await run_deletion(context, {key, entry.conditions, /*defers_refresh=*/true}, status);
+  entry.status =
+      marker.map([&](std::optional<VersionId> marker_id) { entry.delete_marker = marker_id; });
+  if (key.kind != KeyKind::kVersion) co_return status;
+  if (--batch.remaining_version_counts[entry.key] > 0 && status) co_return status;
+  const Status refresh_status = co_await context.backend.find_version_client()->refresh_head(key);
+  co_return status ? refresh_status : status;
+}
+
 Task<> run_deletions(OperationContext& context, DeletionBatch& batch) {
   while (batch.next_index < batch.deletions.size()) {
     batch.client_status = context.check_client_waits();
     if (!batch.client_status) break;
-    Deletion& deletion = batch.deletions[batch.next_index++];
+    BatchEntry& deletion = batch.deletions[batch.next_index++];
     if (!deletion.status) {
       context.record.add_deletion(deletion.key, deletion.status);
       continue;
@@ -85,8 +107,7 @@ Task<> run_deletions(OperationContext& context, DeletionBatch& batch) {
     if (status) {
       CancellationGuard guard(
           [&] { context.record.add_deletion(deletion.key, make_s3_error(kCancelled, "")); });
-      status = co_await context.get_object_client().delete_object({context.bucket_id, deletion.key},
-                                                                  {}, &context.requester);
+      status = co_await run_entry(context, batch, deletion);
       guard.mark_finished();
     }
     if (!status) deletion.status = S3Failure(status.error());
@@ -103,11 +124,15 @@ Task<> run_deletions(OperationContext& context, DeletionBatch& batch) {
 
 HttpResponse make_batch_response(const DeletionBatch& batch) {
   XmlWriter xml("DeleteResult");
-  for (const auto& [key, version_id, status] : batch.deletions) {
+  for (const auto& [key, version_id, conditions, status, delete_marker] : batch.deletions) {
     if (status && batch.is_quiet) continue;
     xml.open_element(status ? "Deleted" : "Error");
     xml.add_element("Key", truncate_error_text(key));
     if (version_id) xml.add_element("VersionId", truncate_error_text(*version_id));
+    if (delete_marker) {
+      xml.add_element("DeleteMarker", "true");
+      xml.add_element("DeleteMarkerVersionId", format_version_id(*delete_marker));
+    }
     if (!status) {
       xml.add_element("Code", status.error().code.name);
       xml.add_element("Message", escape_unprintable(truncate_error_text(status.error().message)));
@@ -117,7 +142,16 @@ HttpResponse make_batch_response(const DeletionBatch& batch) {
   return xml.finish_response();
 }
 
-OperationTask run_batch(OperationContext& context, DeletionBatch& batch, HttpResponse response) {
+// Returns a bound of the size of the response. A refusal can repeat the key, with escapes.
+std::size_t get_max_response_size(DeletionBatch batch) {
+  if (!batch.is_versioned &&
+      std::ranges::all_of(batch.deletions, &DeletionConditions::empty, &BatchEntry::conditions))
+    return make_batch_response(batch).content_length;
+  batch.is_quiet = false;
+  return 5 * make_batch_response(batch).content_length + kMaxOutcomeSize * batch.deletions.size();
+}
+
+OperationTask run_batch(OperationContext& context, DeletionBatch& batch) {
   batch.deadline = context.runtime.get_time() + kBatchTimeout;
   TaskScope workers;
   for (int index = 0; index < kConcurrentDeletionCount; ++index) {
@@ -127,21 +161,33 @@ OperationTask run_batch(OperationContext& context, DeletionBatch& batch, HttpRes
   DODECA_CO_RETURN_IF_ERROR(batch.client_status);
   // Clients repeat a failed request, but some ignore the errors of single keys.
   DODECA_CO_RETURN_IF_ERROR(batch.last_failure);
-  co_return response;
+  co_return make_batch_response(batch);
 }
 
 }  // namespace
 
 OperationTask delete_object(OperationContext& context) {
-  WriteConditions conditions(context);
-  if (!conditions.empty()) {
-    DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
-    DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
-  }
-  const Status status = co_await context.get_object_client().delete_object(
-      context.get_object_key(), conditions.make_condition(), &context.requester);
-  if (!status) co_return conditions.convert_error(status.error());
-  co_return HttpResponse(204);
+  const S3Request& request = context.request;
+  S3Result<DeletionConditions> conditions =
+      parse_deletion_conditions(request.http.find_header("if-match"),
+                                request.find_header("x-amz-if-match-last-modified-time"),
+                                request.find_header("x-amz-if-match-size"));
+  DODECA_CO_RETURN_IF_ERROR(conditions);
+  HttpResponse response(204);
+  S3Result<ObjectKey> key = context.get_object_key();
+  std::optional<std::string_view> version_id = request.find_parameter("versionId");
+  if (version_id) key = co_await select_version(context.backend, std::move(*key), *version_id);
+  if (!key && key.error().code.name == kNoSuchVersion.name) co_return response;
+  DODECA_CO_RETURN_IF_ERROR(key);
+  const bool is_version = key->kind == KeyKind::kVersion;
+  Status cluster_status;
+  const auto marker =
+      co_await run_deletion(context, {std::move(*key), std::move(*conditions)}, cluster_status);
+  DODECA_CO_RETURN_IF_ERROR(marker);
+  if (*marker) response.add_header(kDeleteMarkerHeader, "true");
+  if (*marker || is_version)
+    response.add_header(kVersionIdHeader, *marker ? format_version_id(**marker) : *version_id);
+  co_return response;
 }
 
 OperationTask delete_objects(OperationContext& context) {
@@ -150,18 +196,21 @@ OperationTask delete_objects(OperationContext& context) {
   if (!*root) co_return make_s3_error(kMalformedXml, "the request must have a Delete element");
   S3Result<DeletionBatch> batch = parse_batch(**root);
   DODECA_CO_RETURN_IF_ERROR(batch);
-  for (Deletion& deletion : batch->deletions) {
+  for (BatchEntry& deletion : batch->deletions) {
     if (!deletion.status) continue;
     deletion.status = context.access.authorize({.action = kDeleteObjectAction,
                                                 .bucket = context.request.bucket,
                                                 .key = deletion.key,
                                                 .version_id = deletion.version_id});
   }
-  // Any later error fails the whole batch, so the response to a success is already known.
-  HttpResponse response = make_batch_response(*batch);
-  const std::size_t size = response.content_length;
-  co_return co_await run_with_keep_alive(context, run_batch(context, *batch, std::move(response)),
-                                         size);
+  for (const BatchEntry& deletion : batch->deletions) {
+    if (deletion.status && deletion.version_id) ++batch->remaining_version_counts[deletion.key];
+  }
+  if (!batch->remaining_version_counts.empty() && !is_versioned(context.backend, context.bucket_id))
+    DODECA_CO_RETURN_IF_ERROR(co_await read_versioning(context.backend, context.bucket_id));
+  batch->is_versioned = is_versioned(context.backend, context.bucket_id);
+  const std::size_t size = get_max_response_size(*batch);
+  co_return co_await run_with_keep_alive(context, run_batch(context, *batch), size);
 }
 
 }  // namespace dodeca::s3

@@ -15,7 +15,6 @@ std::vector<Route> make_object_routes() {
   const Names read_headers = {
       "if-match", "if-modified-since",          "if-none-match", "if-range", "if-unmodified-since",
       "range",    "x-amz-checksum-mode=ENABLED"};
-  // Without object lock there is no retention to bypass.
   const Names deletion_headers = {"x-amz-bypass-governance-retention"};
   return {
       {.name = "GetObject",
@@ -32,6 +31,13 @@ std::vector<Route> make_object_routes() {
        .operation = head_object,
        .parameters = read_parameters,
        .headers = read_headers},
+      {.name = "GetObjectAttributes",
+       .method = "GET",
+       .selector = "attributes",
+       .action = {"s3:GetObjectAttributes", AccessLevel::kRead},
+       .resource = kObject,
+       .operation = get_object_attributes,
+       .parameters = {"versionId"}},
       {.name = "PutObject",
        .method = "PUT",
        .action = kPutObjectAction,
@@ -45,7 +51,9 @@ std::vector<Route> make_object_routes() {
        .resource = kObject,
        .operation = delete_object,
        .parameters = {"versionId"},
-       .headers = join_names({deletion_headers, {"if-match"}})},
+       .headers =
+           join_names({deletion_headers,
+                       {"if-match", "x-amz-if-match-last-modified-time", "x-amz-if-match-size"}})},
       {.name = "DeleteObjects",
        .method = "POST",
        .selector = "delete",

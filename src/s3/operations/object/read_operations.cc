@@ -1,6 +1,8 @@
 #include "s3/authorization/authorizer.h"
+#include "s3/operations/lock/lock_headers.h"
 #include "s3/operations/multipart/multipart_request.h"
 #include "s3/operations/object/object_operations.h"
+#include "s3/operations/versioning/version_access.h"
 #include "s3/request/object_metadata.h"
 #include "s3/request/preconditions.h"
 #include "s3/request/range_headers.h"
@@ -75,8 +77,10 @@ S3Result<Selection> parse_selection(const S3Request& request) {
 }
 
 // Returns the response to a GET or a HEAD of `record`, without its body.
-S3Result<HttpResponse> describe_object(const S3Request& request, const WriteRecord& record,
+S3Result<HttpResponse> describe_object(OperationContext& context, const WriteRecord& record,
                                        const Selection& selection) {
+  const S3Request& request = context.request;
+  DODECA_RETURN_IF_ERROR(check_not_delete_marker(*record.version));
   const ObjectAttributes& attributes = record.version->attributes;
   const auto [outcome, condition] = evaluate_preconditions(request, "", attributes);
   if (outcome == PreconditionOutcome::kFailed) return make_precondition_error(condition);
@@ -85,7 +89,9 @@ S3Result<HttpResponse> describe_object(const S3Request& request, const WriteReco
   response.add_header("Last-Modified",
                       format_http_date(truncate_to_seconds(attributes.modification_time)));
   DODECA_RETURN_IF_ERROR(add_content_headers(request, attributes.metadata, response));
+  add_version_header(context, *record.version, response);
   if (response.status == 304) return response;
+  if (!attributes.lock.is_default()) add_lock_headers(context, *attributes.lock, response);
 
   const std::uint64_t size = record.get_object_size();
   response.content_length = size;
@@ -130,6 +136,10 @@ OperationTask get_object(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(selection);
   ByteRange range =
       selection->part_number ? ByteRange{.length = 0} : selection->range.value_or(ByteRange());
+  S3Result<ObjectKey> key = context.get_object_key();
+  if (const auto id = context.request.find_parameter("versionId"))
+    key = co_await select_version(context.backend, std::move(*key), *id);
+  DODECA_CO_RETURN_IF_ERROR(key);
   std::unique_ptr<ObjectStream> stream;
   // Each repetition either adapts the range to the version or has waited for a window.
   while (true) {
@@ -138,12 +148,12 @@ OperationTask get_object(OperationContext& context) {
     DODECA_CO_RETURN_IF_ERROR(reservation);
     context.reservation = std::move(*reservation);
     Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
-        context.get_object_key(), range, select_cache_policy(context.request, ""));
-    if (!reader) co_return convert_read_error(reader.error(), context.request.key);
+        *key, range, select_cache_policy(context.request, ""));
+    if (!reader)
+      co_return co_await explain_read_error(context.backend, std::move(*key), reader.error());
     DODECA_CO_RETURN_IF_ERROR(
         context.access.authorize_object((*reader)->get_record().version->attributes));
-    S3Result<HttpResponse> response =
-        describe_object(context.request, (*reader)->get_record(), *selection);
+    S3Result<HttpResponse> response = describe_object(context, (*reader)->get_record(), *selection);
     if (!response || response->content_length == 0) co_return response;
     // A part's offset, and the outcome of If-Range, depend on the version.
     const WriteRecord& record = (*reader)->get_record();
@@ -185,7 +195,7 @@ OperationTask head_object(OperationContext& context) {
   const S3Result<WriteRecord> record =
       co_await read_record(context, select_cache_policy(context.request, ""));
   DODECA_CO_RETURN_IF_ERROR(record);
-  co_return describe_object(context.request, *record, *selection);
+  co_return describe_object(context, *record, *selection);
 }
 
 }  // namespace dodeca::s3

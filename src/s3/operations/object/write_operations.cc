@@ -1,8 +1,10 @@
 #include "s3/limits/rate_limiter.h"
 #include "s3/operations/form/form_upload.h"
+#include "s3/operations/lock/lock_headers.h"
 #include "s3/operations/multipart/multipart_operations.h"
 #include "s3/operations/multipart/multipart_request.h"
 #include "s3/operations/object/object_operations.h"
+#include "s3/operations/versioning/version_access.h"
 #include "s3/request/object_metadata.h"
 #include "s3/request/write_conditions.h"
 #include "s3/transfer/stripe_buffer.h"
@@ -12,7 +14,7 @@ namespace {
 
 // Writes an object or a part.
 OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata metadata,
-                            PayloadOptions options) {
+                            PayloadOptions options, Boxed<ObjectLock> lock = {}) {
   const S3Request& request = context.request;
   if (!request.http.content_length && !request.http.is_chunked) {
     co_return make_s3_error(kMissingContentLength, "the Content-Length header is required");
@@ -50,11 +52,13 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   const ObjectHasher::Hashes& hashes = payload->get_hashes();
   ObjectAttributes attributes =
       make_attributes(hashes, std::move(metadata), context.runtime.get_wall_time());
+  attributes.lock = std::move(lock);
   HttpResponse response;
   response.add_header("ETag", quote_etag(attributes.etag));
   if (hashes.checksum) add_checksum_headers(*hashes.checksum, response);
   const Status status = co_await writer->commit(std::move(attributes));
   if (!status) co_return conditions.convert_error(status.error());
+  add_written_version_header(*writer->get_version().extension, response);
   co_return response;
 }
 
@@ -64,7 +68,10 @@ OperationTask put_object(OperationContext& context) {
   S3Result<Metadata> metadata = parse_metadata(context.request);
   DODECA_CO_RETURN_IF_ERROR(metadata);
   DODECA_CO_RETURN_IF_ERROR(add_tags(context.request, *metadata));
-  co_return co_await store_payload(context, context.get_object_key(), std::move(*metadata), {});
+  S3Result<Boxed<ObjectLock>> lock = co_await parse_lock_headers(context);
+  DODECA_CO_RETURN_IF_ERROR(lock);
+  co_return co_await store_payload(context, context.get_object_key(), std::move(*metadata), {},
+                                   std::move(*lock));
 }
 
 OperationTask upload_part(OperationContext& context) {

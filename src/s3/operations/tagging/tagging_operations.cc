@@ -1,6 +1,7 @@
 #include "s3/operations/tagging/tagging_operations.h"
 
 #include "s3/authorization/authorizer.h"
+#include "s3/operations/versioning/version_access.h"
 #include "s3/request/object_metadata.h"
 #include "s3/request/tag_set.h"
 
@@ -19,9 +20,10 @@ OperationTask replace_tags(OperationContext& context, std::string tags, int http
     attributes.metadata.insert(tag_metadata.begin(), tag_metadata.end());
     return true;
   };
-  DODECA_CO_RETURN_IF_ERROR(co_await context.get_object_client().revise_version(
-      std::move(*record), RevisionKind::kTags, update, &context.requester));
-  co_return HttpResponse(http_status);
+  HttpResponse response(http_status);
+  add_version_header(context, *record->version, response);
+  DODECA_CO_RETURN_IF_ERROR(co_await revise_object(context, std::move(*record), update));
+  co_return response;
 }
 
 }  // namespace
@@ -29,7 +31,9 @@ OperationTask replace_tags(OperationContext& context, std::string tags, int http
 OperationTask get_object_tagging(OperationContext& context) {
   const S3Result<WriteRecord> record = co_await read_record(context);
   DODECA_CO_RETURN_IF_ERROR(record);
-  co_return make_tag_set_response(get_tags(record->version->attributes.metadata));
+  HttpResponse response = make_tag_set_response(get_tags(record->version->attributes.metadata));
+  add_version_header(context, *record->version, response);
+  co_return response;
 }
 
 OperationTask put_object_tagging(OperationContext& context) {

@@ -17,11 +17,19 @@ bool is_highest_version(Store& store, ShardId shard, const WriteRecord& record) 
   return has_record(record.key) || (version_key && has_record(*version_key));
 }
 
+// Returns whether `record` removes a version that the head still shows, because its writer failed.
+bool is_unfinished_removal(Store& store, ShardId shard, const WriteRecord& record) {
+  const auto head =
+      store.find_highest_version(shard, make_head_key(record.key)).value_or(std::nullopt);
+  return head && find_version_key(head->record) == record.key;
+}
+
 Status check_shard(Store& store, ShardId shard) {
   constexpr ErrorCode kLeak = ErrorCode::kUnavailable;
   std::map<BlobId, std::uint64_t> piece_sizes;
   for (const WriteRecord& record : list_records(store, shard)) {
-    if (!record.version || record.version->is_tombstone ||
+    if (!record.version ||
+        (record.version->is_tombstone && !is_unfinished_removal(store, shard, record)) ||
         !is_highest_version(store, shard, record)) {
       return make_error(kLeak, "key={} has a dead record with state={} begin_epoch={}",
                         record.key.name, to_integer(record.get_state()), record.begin_epoch);

@@ -1,6 +1,7 @@
 #include "simulation/cluster/harness/convergence.h"
 
 #include "map/availability.h"
+#include "simulation/cluster/checkers/garbage_checker.h"
 
 namespace dodeca {
 namespace {
@@ -39,6 +40,29 @@ Status check_pieces(const Machine& owner, ShardId shard) {
   return {};
 }
 
+// Describes the records of `slot` that `other_slot` does not have in the same state.
+std::string describe_difference(SimulatedCluster& cluster, GroupId group, SlotIndex slot,
+                                SlotIndex other_slot) {
+  const auto get_store = [&](SlotIndex index) -> Store& {
+    return cluster.get_node(cluster.get_map().get_slot({group, index}).owner).node->get_store();
+  };
+  std::string text;
+  for (const WriteRecord& record : list_records(get_store(slot), {group, slot})) {
+    const auto other =
+        get_store(other_slot).find_write({group, other_slot}, record.id).value_or(std::nullopt);
+    if (other && summarize_write(other->record) == summarize_write(record)) continue;
+    const Version version = record.version.value_or(Version());
+    text += fmt::format(
+        "; slot={} has key={} key_kind={} state={} kind={} is_tombstone={} is_link={} is_null={} "
+        "superseded_date={}",
+        slot, record.key.name, to_integer(record.key.kind), to_integer(record.get_state()),
+        to_integer(version.kind), version.is_tombstone, version.extension->is_link,
+        !version.extension->history_id || version.extension->is_null_version,
+        version.attributes.superseded_date.time_since_epoch() / 1s);
+  }
+  return text;
+}
+
 Status check_group(SimulatedCluster& cluster, GroupId group) {
   const ClusterMap& map = cluster.get_map();
   const SlotSet available_slots = get_available_slots(map, group);
@@ -53,8 +77,10 @@ Status check_group(SimulatedCluster& cluster, GroupId group) {
     }
     if (std::exchange(root_hash, status->root_hash).value_or(status->root_hash) !=
         status->root_hash) {
-      return make_error(kPending, "group={} has other records in slot={} on node={}",
-                        to_integer(group), slot, owner.name);
+      return make_error(kPending, "group={} has other records in slot={} on node={}{}{}",
+                        to_integer(group), slot, owner.name,
+                        describe_difference(cluster, group, slot, 0),
+                        describe_difference(cluster, group, 0, slot));
     }
     DODECA_RETURN_IF_ERROR(check_pieces(owner, {group, slot}));
   }

@@ -326,6 +326,13 @@ void VersionWorkload::check_histories() {
       const int index = std::stoi(entry.name.substr(1));
       const auto reader = co_await machine.client->open_object(
           make_version_key(make_key(index), get_version_id(*entry.extension)), {});
+      // A failed removal of a null version can take effect only now, which the history must
+      // explain.
+      if (has_error_code(reader, ErrorCode::kNotFound) && entry.extension.is_default()) {
+        DODECA_CO_RETURN_IF_ERROR(
+            co_await run_version_operation(machine, index, kReadVersion, kNullTarget));
+        continue;
+      }
       DODECA_CO_RETURN_IF_ERROR(reader);
       DODECA_CO_RETURN_IF_ERROR(co_await verify_content(**reader));
       cluster_.report.count_event("versions: final version");

@@ -1,0 +1,162 @@
+"""Versioning and object lock, through boto3."""
+
+import datetime
+import json
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from support.objects import capture_error
+from support.observed_cluster import ClusterFactory, ObservedCluster
+from support.s3_client import BUCKET, create_boto_client
+from support.versions import (
+    create_versioned_bucket,
+    list_versions,
+    put_version,
+    read_body,
+    set_versioning,
+)
+
+DENIED = (403, "AccessDenied")
+
+
+def get_future_date(days: int) -> datetime.datetime:
+    now = datetime.datetime.now(datetime.timezone.utc).replace(microsecond=0)
+    return now + datetime.timedelta(days=days)
+
+
+def test_history_follows_enabling_and_suspension(shared_cluster: ObservedCluster) -> None:
+    client = create_boto_client(shared_cluster.read_description())
+    bucket = "suspended-history"
+    client.create_bucket(Bucket=bucket)
+    put_version(client, bucket, "key", b"plain")
+    set_versioning(client, bucket, "Enabled")
+    first = put_version(client, bucket, "key", b"first")
+    assert list_versions(client, bucket) == [("key", first), ("key", "null")]
+    assert read_body(client, bucket, "key", "null") == b"plain"
+
+    set_versioning(client, bucket, "Suspended")
+    assert put_version(client, bucket, "key", b"suspended") == "null"
+    set_versioning(client, bucket, "Enabled")
+    second = put_version(client, bucket, "key", b"second")
+    for page_size in (1, 2, 1000):
+        expected = [("key", second), ("key", "null"), ("key", first)]
+        assert list_versions(client, bucket, page_size) == expected
+
+    marker = client.delete_object(Bucket=bucket, Key="key")["VersionId"]
+    assert capture_error(lambda: read_body(client, bucket, "key")) == (404, "NoSuchKey")
+    assert capture_error(lambda: read_body(client, bucket, "key", marker))[0] == 405
+    assert client.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
+    assert capture_error(lambda: client.delete_bucket(Bucket=bucket)) == (409, "BucketNotEmpty")
+    for version_id, body in ((marker, b"second"), (second, b"suspended"), ("null", b"first")):
+        client.delete_object(Bucket=bucket, Key="key", VersionId=version_id)
+        assert read_body(client, bucket, "key") == body
+    assert capture_error(lambda: read_body(client, bucket, "key", second)) == (404, "NoSuchVersion")
+    client.delete_object(Bucket=bucket, Key="key", VersionId=first)
+    client.delete_bucket(Bucket=bucket)
+
+
+def test_copies_uploads_and_tags_name_versions(shared_cluster: ObservedCluster) -> None:
+    client = create_boto_client(shared_cluster.read_description())
+    bucket = create_versioned_bucket(client)
+    target = {"Bucket": bucket, "Key": "key"}
+    old = put_version(client, bucket, "key", b"old")
+    upload = {"UploadId": client.create_multipart_upload(**target)["UploadId"], **target}
+    source = {"VersionId": old, **target}
+    part = client.upload_part_copy(PartNumber=1, CopySource=source, **upload)["CopyPartResult"]
+    parts = {"Parts": [{"PartNumber": 1, "ETag": part["ETag"]}]}
+    completed = client.complete_multipart_upload(MultipartUpload=parts, **upload)["VersionId"]
+    copy = client.copy_object(CopySource=source, **target)
+    assert copy["CopySourceVersionId"] == old
+    ids = [copy["VersionId"], completed, old]
+    assert list_versions(client, bucket) == [("key", version_id) for version_id in ids]
+
+    for version_id in ids:
+        tags = {"TagSet": [{"Key": "id", "Value": version_id}]}
+        client.put_object_tagging(VersionId=version_id, Tagging=tags, **target)
+    attributes = client.get_object_attributes(
+        VersionId=completed, ObjectAttributes=["ObjectParts", "ObjectSize"], **target
+    )
+    assert attributes["ObjectParts"]["Parts"] == [{"PartNumber": 1, "Size": 3}]
+    for version_id in ids:
+        assert client.get_object_tagging(**target)["TagSet"][0]["Value"] == version_id
+        assert read_body(client, bucket, "key") == b"old"
+        client.delete_object(VersionId=version_id, **target)
+
+
+def test_batch_reports_markers_conditions_and_locks(shared_cluster: ObservedCluster) -> None:
+    client = create_boto_client(shared_cluster.read_description())
+    bucket = create_versioned_bucket(client, has_object_lock=True)
+    ids = [put_version(client, bucket, "many", b"%d" % index) for index in range(50)]
+    held = put_version(client, bucket, "held", b"", ObjectLockLegalHoldStatus="ON")
+    put_version(client, bucket, "marked", b"")
+    objects = [{"Key": "many", "VersionId": version_id} for version_id in ids[1:]]
+    objects += [{"Key": "held", "VersionId": held}, {"Key": "marked"}]
+    result = client.delete_objects(Bucket=bucket, Delete={"Objects": objects})
+    assert [(error["Key"], error["Code"]) for error in result["Errors"]] == [
+        ("held", "AccessDenied")
+    ]
+    marker = result["Deleted"][-1]["DeleteMarkerVersionId"]
+    assert list_versions(client, bucket, element="DeleteMarkers") == [("marked", marker)]
+    assert read_body(client, bucket, "many") == b"0"
+
+
+def test_retention_only_grows(shared_cluster: ObservedCluster) -> None:
+    client = create_boto_client(shared_cluster.read_description())
+    bucket = create_versioned_bucket(client, has_object_lock=True)
+    rule = {"DefaultRetention": {"Mode": "GOVERNANCE", "Days": 2}}
+    client.put_object_lock_configuration(
+        Bucket=bucket, ObjectLockConfiguration={"ObjectLockEnabled": "Enabled", "Rule": rule}
+    )
+    assert capture_error(lambda: set_versioning(client, bucket, "Suspended"))[0] == 409
+    old, _, governed = (put_version(client, bucket, "key", b"") for _ in range(3))
+    target = {"Bucket": bucket, "Key": "key"}
+
+    def set_retention(mode: str, days: int, bypasses: bool) -> None:
+        retention = {"Mode": mode, "RetainUntilDate": get_future_date(days)}
+        client.put_object_retention(
+            VersionId=old, Retention=retention, BypassGovernanceRetention=bypasses, **target
+        )
+
+    def delete_version(version_id: str, bypasses: bool) -> None:
+        client.delete_object(VersionId=version_id, BypassGovernanceRetention=bypasses, **target)
+
+    assert client.head_object(**target)["ObjectLockRetainUntilDate"] > get_future_date(1)
+    assert capture_error(lambda: delete_version(governed, False)) == DENIED
+    delete_version(governed, True)
+    assert capture_error(lambda: set_retention("GOVERNANCE", 1, False)) == DENIED
+    set_retention("COMPLIANCE", 3, True)
+    set_retention("COMPLIANCE", 4, False)
+    assert capture_error(lambda: set_retention("COMPLIANCE", 3, True)) == DENIED
+    assert capture_error(lambda: set_retention("GOVERNANCE", 5, True)) == DENIED
+    assert capture_error(lambda: delete_version(old, True)) == DENIED
+    assert ("key", old) in list_versions(client, bucket)
+
+
+def test_concurrent_writes_are_versions_after_an_outage(
+    start_cluster: ClusterFactory, tmp_path: Path
+) -> None:
+    cluster = start_cluster("--gateways=2")
+    clients = [create_boto_client(cluster.read_description(), index) for index in range(2)]
+    clients[0].create_bucket(Bucket=BUCKET)
+    set_versioning(clients[0], BUCKET, "Enabled")
+    nodes = [process["name"] for process in cluster.list_processes("node")]
+    cluster.control_processes("kill", *nodes[:2])
+
+    def write_version(index: int) -> str:
+        return put_version(clients[index % 2], BUCKET, "key", b"%d" % index)
+
+    with ThreadPoolExecutor(8) as pool:
+        ids = list(pool.map(write_version, range(200)))
+    cluster.control_processes("start", *nodes[:2])
+    cluster.wait_until_caught_up()
+    manifest = tmp_path / "manifest.jsonl"
+    cluster.run_command("audit", f"--manifest={manifest}")
+    lines = [json.loads(line) for line in manifest.read_text().splitlines()]
+    assert {line["version_id"]: line["verified_piece_count"] for line in lines} == dict.fromkeys(
+        ids, 12
+    )
+
+    cluster.control_processes("kill", *nodes[2:6])
+    assert sorted(list_versions(clients[1], BUCKET, 64)) == sorted(("key", id) for id in ids)
+    for index, version_id in enumerate(ids):
+        assert read_body(clients[1], BUCKET, "key", version_id) == b"%d" % index
