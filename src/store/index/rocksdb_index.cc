@@ -4,6 +4,7 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
+#include <rocksdb/slice_transform.h>
 #include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
@@ -143,6 +144,9 @@ rocksdb::Options make_options(std::shared_ptr<rocksdb::Cache> cache) {
                                                     /*deletion_trigger=*/3072));
   options.write_buffer_size = 16 << 20;
   options.memtable_whole_key_filtering = true;
+  // A batch is sorted, so the search for a key starts at the previous one of its table.
+  options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewCappedPrefixTransform(1));
+  options.allow_concurrent_memtable_write = false;
   options.memtable_prefix_bloom_size_ratio = 0.01;
   // A write stall blocks the event loop, so there is slack for a slow flush.
   options.max_write_buffer_number = 4;
