@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include <thread>
+
 namespace dodeca {
 
 CallbackQueue::CallbackQueue(Poller& poller, FileDescriptor event_descriptor)
@@ -10,11 +12,19 @@ CallbackQueue::CallbackQueue(Poller& poller, FileDescriptor event_descriptor)
   scope_.spawn(run_callbacks());
 }
 
+CallbackQueue::~CallbackQueue() {
+  while (signaling_thread_count_ > 0) std::this_thread::yield();
+}
+
 void CallbackQueue::post_callback(std::function<void()> callback) {
-  // The write is under the lock because the callback may lead to the destruction of the queue.
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   callbacks_.push_back(std::move(callback));
-  if (callbacks_.size() == 1) eventfd_write(event_.get(), 1);
+  if (callbacks_.size() > 1) return;
+  ++signaling_thread_count_;
+  // The event loop can preempt this thread within the write, and must not find the mutex locked.
+  lock.unlock();
+  eventfd_write(event_.get(), 1);
+  --signaling_thread_count_;
 }
 
 // Every write to an eventfd is an edge, so the counter is never read.

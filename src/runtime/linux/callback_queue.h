@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <vector>
 
@@ -12,6 +13,7 @@ class CallbackQueue {
  public:
   // `event_descriptor` is the result of create_event_descriptor.
   CallbackQueue(Poller& poller, FileDescriptor event_descriptor);
+  ~CallbackQueue();
 
   // Thread-safe. Callbacks run in the order of posting, and must not destroy the queue.
   void post_callback(std::function<void()> callback);
@@ -22,6 +24,8 @@ class CallbackQueue {
   PolledDescriptor event_;
   std::mutex mutex_;
   std::vector<std::function<void()>> callbacks_;  // Guarded by `mutex_`.
+  // The threads that have queued a callback, which may have run, and still use `event_`.
+  std::atomic<int> signaling_thread_count_ = 0;
   TaskScope scope_;
 };
 
