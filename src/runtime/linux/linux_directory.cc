@@ -242,11 +242,14 @@ class LinuxFile final : public File {
     });
   }
   Status verify_path() override {
-    struct stat opened{};
-    struct stat named{};
-    DODECA_RETURN_IF_ERROR(file_->check_result(fstat(file_->descriptor.get(), &opened), "stat"));
-    DODECA_RETURN_IF_ERROR(file_->check_result(stat(file_->path.c_str(), &named), "stat"));
-    if (opened.st_dev == named.st_dev && opened.st_ino == named.st_ino) return {};
+    struct stat attributes{};
+    if (!inode_) {
+      DODECA_RETURN_IF_ERROR(
+          file_->check_result(fstat(file_->descriptor.get(), &attributes), "stat"));
+      inode_.emplace(attributes.st_dev, attributes.st_ino);
+    }
+    DODECA_RETURN_IF_ERROR(file_->check_result(stat(file_->path.c_str(), &attributes), "stat"));
+    if (inode_ == std::pair(attributes.st_dev, attributes.st_ino)) return {};
     return make_error(ErrorCode::kNotFound, "path={} is another file", file_->path.string());
   }
 
@@ -278,6 +281,7 @@ class LinuxFile final : public File {
 
   DiskWorkers& workers_;
   std::shared_ptr<const OpenFile> file_;  // Shared with the operations in progress.
+  std::optional<std::pair<dev_t, ino_t>> inode_;
   FileMapping mapping_;
 };
 
