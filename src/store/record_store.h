@@ -10,7 +10,7 @@
 #include "record/unlinked_blob.h"
 #include "record/write_record.h"
 #include "runtime/disk.h"
-#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
 #include "store/index_step.h"
 #include "store/write_options.h"
 
@@ -111,6 +111,11 @@ struct PutWriteResult {
   bool has_staged_writes = true;  // See KeyState.
 };
 
+struct MutationResult {
+  PutWriteResult write;
+  std::uint64_t added_bytes = 0;  // Of put_blocks.
+};
+
 class RecordStore {
  public:
   virtual ~RecordStore() = default;
@@ -140,6 +145,10 @@ class RecordStore {
   virtual Task<Result<PutWriteResult>> put_write(ShardId shard, WriteRecord record,
                                                  std::vector<Block> blocks,
                                                  WriteOptions options) = 0;
+  // The same without a coroutine. Writes that reach the log complete in the order of these calls.
+  virtual Future<Result<MutationResult>> submit_write(ShardId shard, WriteRecord&& record,
+                                                      const std::vector<Block>& blocks,
+                                                      WriteOptions options) = 0;
 
   // Runs `step`, which calls the lookups below and changes nothing, without blocking the event
   // loop; see store/index_step.h. It may run several times, and should make a bounded number of
@@ -148,6 +157,8 @@ class RecordStore {
   IndexStep<Step> run_lookups(Step step) {
     return {get_step_runner(), std::move(step)};
   }
+  // Runs `step` once, and returns whether its lookups were all answered from memory.
+  bool try_lookups(const std::function<void()>& step) { return get_step_runner().try_step(step); }
   // Like run_lookups, for a `step` that returns a Result. After `deadline`, it starts no read of
   // the index and returns kOverloaded.
   template <class Step>

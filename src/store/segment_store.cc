@@ -186,12 +186,17 @@ Task<Status> SegmentStore::remove_shard(ShardId shard) {
 Task<Result<PutWriteResult>> SegmentStore::put_write(ShardId shard, WriteRecord record,
                                                      std::vector<Block> blocks,
                                                      WriteOptions options) {
+  return wait_for_write(submit_write(shard, std::move(record), blocks, options));
+}
+
+Future<Result<MutationResult>> SegmentStore::submit_write(ShardId shard, WriteRecord&& record,
+                                                          const std::vector<Block>& blocks,
+                                                          WriteOptions options) {
   if (const Status status = validate_write(record); !status) {
-    return wait_for_write(make_completed_mutation(Failure(status.error())));
+    return make_completed_mutation(Failure(status.error()));
   }
-  // Not a coroutine, whose frame would hold two more copies of the record.
-  return wait_for_write(submit_record(
-      {.shard = shard, .mutation = WriteMutation{std::move(record)}}, blocks, options));
+  return submit_record({.shard = shard, .mutation = WriteMutation{std::move(record)}}, blocks,
+                       options);
 }
 
 Task<Result<std::uint64_t>> SegmentStore::put_blocks(ShardId shard, BlobId blob,

@@ -60,6 +60,9 @@ class SegmentStore final : public Store, private LogListener {
 
   Task<Result<PutWriteResult>> put_write(ShardId shard, WriteRecord record,
                                          std::vector<Block> blocks, WriteOptions options) override;
+  Future<Result<MutationResult>> submit_write(ShardId shard, WriteRecord&& record,
+                                              const std::vector<Block>& blocks,
+                                              WriteOptions options) override;
   Task<Result<std::uint64_t>> put_blocks(ShardId shard, BlobId blob, std::vector<Block> blocks,
                                          PutBlocksOptions options) override;
   using Store::read_blocks;

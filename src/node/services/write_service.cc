@@ -37,10 +37,11 @@ std::optional<KeyState> confirm_write(Store& store, ShardId shard, const WriteRe
 WriteService::WriteService(const ServiceContext& node, RecordPuller& puller,
                            PieceRepairer& repairer)
     : node_(node), puller_(puller), repairer_(repairer) {
-  node_.register_client_handlers<PutBlocksRequest, PutWriteRequest>(
-      tasks_, [this]<class Request>(Request&& request) {
-        return handle_request(std::forward<Request>(request));
-      });
+  node_.register_client_handlers<PutBlocksRequest>(
+      tasks_, [this](PutBlocksRequest&& request) { return handle_request(std::move(request)); });
+  node_.server.register_inline_handler<PutWriteRequest>(
+      std::bind_front(&WriteService::handle_write, this));
+  tasks_.spawn(finish_writes());
 }
 
 Task<Result<EmptyResponse>> WriteService::handle_request(PutBlocksRequest request) {
@@ -63,79 +64,138 @@ Task<Result<EmptyResponse>> WriteService::handle_request(PutBlocksRequest reques
   co_return EmptyResponse{};
 }
 
-Task<Result<PutWriteResponse>> WriteService::handle_request(PutWriteRequest&& request) {
+void WriteService::handle_write(PutWriteRequest&& request, WriteResponder responder) {
+  node_.connection.get_runtime().get_scheduler().record_client_request();
+  Result<WriteLookup> lookup;
+  const auto step = [&] {
+    lookup = node_.table.check_fence(request.header).and_then([&](const ShardState* shard) {
+      return look_up_write(*shard, request);
+    });
+  };
+  if (!node_.table.is_write_prepared(request.header, request.record) ||
+      !node_.store.try_lookups(std::ref(step))) {
+    return tasks_.spawn(handle_delayed_write(std::move(request), std::move(responder)));
+  }
+  const Status status = submit_write(std::move(request), std::move(lookup), responder);
+  if (!status) responder.send_error(status.error());
+}
+
+Task<> WriteService::handle_delayed_write(PutWriteRequest request, WriteResponder responder) {
+  Status status;
   if (!node_.table.is_write_prepared(request.header, request.record))
-    DODECA_CO_RETURN_IF_ERROR(co_await node_.table.prepare_write(request.header, request.record));
-  const ShardId id = request.header.shard;
-  std::optional<KeyState> confirmed_state;
-  bool may_lack_stages = true;
-  // Sampled first: a sync that completes meanwhile may not be reflected in highest_tag.
-  const Result<bool> is_synced =
-      co_await node_.run_fenced_lookup(request.header, [&](ShardState& shard) -> Result<bool> {
-        node_.store.look_up_write_effects(id, request.record);
-        if (request.is_repeated) confirmed_state = confirm_write(node_.store, id, request.record);
-        may_lack_stages = node_.table.may_lack_stages(shard);
-        return shard.is_synced();
-      });
-  DODECA_CO_RETURN_IF_ERROR(is_synced);
-  DODECA_CO_RETURN_IF_ERROR(validate_write_request(*node_.connection.get_map(), request));
-  DODECA_CO_RETURN_IF_ERROR(check_write_allowed(*node_.connection.get_map(), request));
+    status = co_await node_.table.prepare_write(request.header, request.record);
+  if (status) {
+    Result<WriteLookup> lookup = co_await node_.run_fenced_lookup(
+        request.header, [&](const ShardState& shard) { return look_up_write(shard, request); });
+    status = submit_write(std::move(request), std::move(lookup), responder);
+  }
+  if (!status) responder.send_error(status.error());
+}
+
+Result<WriteService::WriteLookup> WriteService::look_up_write(const ShardState& shard,
+                                                              const PutWriteRequest& request) {
+  node_.store.look_up_write_effects(shard.id, request.record);
+  return WriteLookup{
+      shard.is_synced(), node_.table.may_lack_stages(shard),
+      request.is_repeated ? confirm_write(node_.store, shard.id, request.record) : std::nullopt};
+}
+
+Status WriteService::submit_write(PutWriteRequest&& request, Result<WriteLookup>&& lookup,
+                                  WriteResponder& responder) {
+  DODECA_RETURN_IF_ERROR(lookup);
+  const MapPointer& map = node_.connection.get_map();
+  DODECA_RETURN_IF_ERROR(validate_write_request(*map, request));
+  DODECA_RETURN_IF_ERROR(check_write_allowed(*map, request));
   const TimePoint now = node_.connection.get_runtime().get_time();
   const KeyHistoryTable::EarlierWrites earlier_writes = node_.key_histories.add_stage(request, now);
   const std::optional<KeyHistoryTable::Commit> commit =
       KeyHistoryTable::prepare_commit(request, now);
-  if (confirmed_state) {
+  PutWriteResponse response{.is_synced = lookup->is_synced,
+                            .concurrent_proposal = earlier_writes.proposal,
+                            .has_earlier_write = earlier_writes.has_predecessor};
+  if (lookup->confirmed_state) {
     count_rare_path("owner confirms a repeated write without a sync");
-    if (commit) node_.key_histories.add_commit(*commit, confirmed_state->highest_tag);
-    const bool has_other_versions = true;  // At worst, this costs a needless "saved" notice.
-    co_return PutWriteResponse{*is_synced,
-                               true,
-                               std::move(confirmed_state->highest_tag),
-                               has_other_versions,
-                               RepairOutcome::kNoProgress,
-                               earlier_writes.proposal,
-                               /*is_free_of_stages=*/false,
-                               earlier_writes.has_predecessor};
+    response.has_pieces = true;
+    response.highest_tag = std::move(lookup->confirmed_state->highest_tag);
+    response.has_other_versions = true;  // At worst, this costs a needless "saved" notice.
+    if (commit) node_.key_histories.add_commit(*commit, response.highest_tag);
+    responder.send_reply(response);
+    return {};
   }
-  if (commit) DODECA_CO_RETURN_IF_ERROR(node_.key_histories.admit_commit(*commit));
+  if (commit) DODECA_RETURN_IF_ERROR(node_.key_histories.admit_commit(*commit));
   puller_.observe_write(request.record);
+  response.is_free_of_stages = !lookup->may_lack_stages;
   const bool is_notice = request.record.is_saved && !request.is_write_back;
   WriteOptions options{.sync = is_notice ? SyncPolicy::kDeferred : SyncPolicy::kImmediate};
   if (request.is_key_stored && request.blocks.empty())
     options = {.space_limit = SpaceLimit::kReplacement};
-  const bool is_commit = request.record.version && !is_notice;
-  // In the expression that suspends, the arguments would be part of the frame.
-  Task<Result<PutWriteResult>> write =
-      node_.store.put_write(id, request.should_repair ? request.record : std::move(request.record),
-                            std::move(request.blocks), options);
-  Result<PutWriteResult> result = co_await write;
-  if (is_commit && has_error_code(result, ErrorCode::kNoSpace)) puller_.observe_refused_commit(id);
-  DODECA_CO_RETURN_IF_ERROR(result);
-  PutWriteResponse response{*is_synced, result->has_pieces || result->is_superseded,
-                            std::move(result->highest_tag), result->has_other_versions};
-  response.is_free_of_stages = !may_lack_stages && !result->has_staged_writes;
-  response.concurrent_proposal = earlier_writes.proposal;
-  response.has_earlier_write = earlier_writes.has_predecessor;
-  if (commit) node_.key_histories.add_commit(*commit, response.highest_tag);
-  if (!response.has_pieces && request.should_repair) {
-    co_await repair_for_writer(id, std::move(request.record), response);
+  PendingWrite write{
+      std::move(responder),
+      request.header,
+      request.record.version && !is_notice,
+      commit,
+      std::move(response),
+      request.should_repair ? std::make_unique<WriteRecord>(request.record) : nullptr,
+      node_.store.submit_write(request.header.shard, std::move(request.record), request.blocks,
+                               options)};
+  if (write.mutation.is_ready()) {
+    // A refusal must not wait for the disk.
+    write.mutation.set_callback(
+        [&](Result<MutationResult> result) { finish_write(write, std::move(result)); });
+    return {};
   }
-  // A pull under a newer map may have run before this write became visible, and missed it.
-  DODECA_CO_RETURN_IF_ERROR(node_.table.check_fence(request.header));
-  co_return response;
+  pending_writes_.push_back(std::move(write));
+  write_submitted_.notify_all();
+  return {};
 }
 
-Task<> WriteService::repair_for_writer(ShardId id, WriteRecord&& record,
-                                       PutWriteResponse& response) {
-  if (!has_linked_blobs(record)) {
-    response.has_pieces =
-        (co_await repairer_.repair_write_now(id, std::move(record))).value_or(false);
-    co_return;
+// The store completes writes in their order, so this resumes once per batch of the log.
+Task<> WriteService::finish_writes() {
+  for (std::vector<PendingWrite> writes;; writes.clear()) {
+    while (pending_writes_.empty()) co_await write_submitted_.wait();
+    writes.swap(pending_writes_);
+    for (PendingWrite& write : writes) finish_write(write, co_await write.mutation);
   }
-  const std::optional<RepairOutcome> outcome = co_await repair_linked_blobs(
-      node_.connection.get_runtime(), node_.store, repairer_, id, std::move(record));
-  response.has_pieces = !outcome;
-  response.repair_outcome = outcome.value_or(RepairOutcome::kNoProgress);
+}
+
+void WriteService::finish_write(PendingWrite& write, Result<MutationResult>&& result) {
+  if (!result) {
+    if (write.is_commit && result.error().code == ErrorCode::kNoSpace)
+      puller_.observe_refused_commit(write.header.shard);
+    return write.responder.send_error(result.error());
+  }
+  PutWriteResponse& response = write.response;
+  response.has_pieces = result->write.has_pieces || result->write.is_superseded;
+  response.highest_tag = std::move(result->write.highest_tag);
+  response.has_other_versions = result->write.has_other_versions;
+  response.is_free_of_stages &= !result->write.has_staged_writes;
+  if (write.commit) node_.key_histories.add_commit(*write.commit, response.highest_tag);
+  if (!response.has_pieces && write.record_to_repair) {
+    return tasks_.spawn(repair_for_writer(std::move(write)));
+  }
+  send_response(write);
+}
+
+Task<> WriteService::repair_for_writer(PendingWrite write) {
+  const ShardId id = write.header.shard;
+  WriteRecord& record = *write.record_to_repair;
+  if (has_linked_blobs(record)) {
+    const std::optional<RepairOutcome> outcome = co_await repair_linked_blobs(
+        node_.connection.get_runtime(), node_.store, repairer_, id, std::move(record));
+    write.response.has_pieces = !outcome;
+    write.response.repair_outcome = outcome.value_or(RepairOutcome::kNoProgress);
+  } else {
+    write.response.has_pieces =
+        (co_await repairer_.repair_write_now(id, std::move(record))).value_or(false);
+  }
+  send_response(write);
+}
+
+// A pull under a newer map may have run before the write became visible, and missed it.
+void WriteService::send_response(PendingWrite& write) {
+  write.responder.send_reply(node_.table.check_fence(write.header).map([&](ShardState* /*shard*/) {
+    return std::move(write.response);
+  }));
 }
 
 }  // namespace dodeca

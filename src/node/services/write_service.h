@@ -12,16 +12,44 @@ class WriteService {
   WriteService(const ServiceContext& node, RecordPuller& puller, PieceRepairer& repairer);
 
  private:
+  using WriteResponder = Responder<PutWriteResponse>;
+  // Sampled before the write: a sync that completes meanwhile may not be reflected in its result.
+  struct WriteLookup {
+    bool is_synced = false;
+    bool may_lack_stages = true;
+    std::optional<KeyState> confirmed_state;  // Set if the store has the repeated write.
+  };
+  // A write that the store has queued.
+  struct PendingWrite {
+    WriteResponder responder;
+    ShardHeader header;
+    bool is_commit = false;  // Of any kind of key.
+    std::optional<KeyHistoryTable::Commit> commit;
+    PutWriteResponse response;
+    std::unique_ptr<WriteRecord> record_to_repair;  // Null unless the request has should_repair.
+    Future<Result<MutationResult>> mutation;
+  };
+
   Task<Result<EmptyResponse>> handle_request(PutBlocksRequest request);
-  // The server keeps the request until the handler ends, so the frequent handlers take a reference:
-  // under load, every byte of a suspended frame is a cache miss.
-  Task<Result<PutWriteResponse>> handle_request(PutWriteRequest&& request);
-  // Sets has_pieces and repair_outcome of `response`.
-  Task<> repair_for_writer(ShardId id, WriteRecord&& record, PutWriteResponse& response);
+  // A write gets a coroutine only if it waits for a map, for a read of the index or for a repair.
+  // On a CPU that many nodes share, every line of a suspended frame is a cache miss.
+  void handle_write(PutWriteRequest&& request, WriteResponder responder);
+  Task<> handle_delayed_write(PutWriteRequest request, WriteResponder responder);
+  // Runs in an index step.
+  Result<WriteLookup> look_up_write(const ShardState& shard, const PutWriteRequest& request);
+  // Uses `responder` unless it fails. Requires: nothing has suspended since `lookup`.
+  Status submit_write(PutWriteRequest&& request, Result<WriteLookup>&& lookup,
+                      WriteResponder& responder);
+  Task<> finish_writes();
+  void finish_write(PendingWrite& write, Result<MutationResult>&& result);
+  Task<> repair_for_writer(PendingWrite write);
+  void send_response(PendingWrite& write);
 
   const ServiceContext node_;
   RecordPuller& puller_;
   PieceRepairer& repairer_;
+  std::vector<PendingWrite> pending_writes_;  // In the order of their submission.
+  Notifier write_submitted_;
   TaskScope tasks_;
 };
 

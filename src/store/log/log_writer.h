@@ -7,11 +7,6 @@
 
 namespace dodeca::store {
 
-struct MutationResult {
-  PutWriteResult write;
-  std::uint64_t added_bytes = 0;
-};
-
 constexpr bool is_client_write(WriteOptions options) {
   return !options.is_background() && options.sync != SyncPolicy::kDeferred;
 }
