@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/log.h"
+#include "common/prefetch.h"
 #include "common/rare_path.h"
 #include "node/disk_ownership.h"
 #include "node/reconciliation/digest_exchange.h"
@@ -70,6 +71,7 @@ HolderVersion get_holder_version(const ClusterMap& map, GroupId group) {
 ShardTable::ShardTable(ClusterConnection& connection, Store& store, MapArchive& map_archive)
     : connection_(connection), store_(store), map_archive_(map_archive) {
   store_.set_observer([this](GroupId group) { handle_store_change(group); });
+  store_.set_prefetch_observer([this](GroupId group) { prefetch_object(find_state(group)); });
   store_.set_hash_observer([this](GroupId group, const HashChange& change) {
     ShardState* state = find_state(group);
     if (state == nullptr) return;

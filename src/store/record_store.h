@@ -126,6 +126,8 @@ class RecordStore {
   // `observer` runs after a mutation has created a shard, has changed its root hash, or has made a
   // write incomplete. It must not call the store's mutations.
   virtual void set_observer(std::function<void(GroupId)> observer) = 0;
+  // `observer` may run shortly before the others run for a group, to prefetch what they use.
+  virtual void set_prefetch_observer(std::function<void(GroupId)> observer) = 0;
   // `observer` runs inside each put_write that changes a root hash. It must not call the store.
   virtual void set_hash_observer(std::function<void(GroupId, const HashChange&)> observer) = 0;
   // `observer` runs inside each put_write of a saved version. It must not call the store.

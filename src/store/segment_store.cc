@@ -1,6 +1,7 @@
 #include "store/segment_store.h"
 
 #include "common/log.h"
+#include "store/index/batch_prefetch.h"
 #include "store/index/index_queries.h"
 #include "store/index/migration.h"
 #include "store/index/mutation_reads.h"
@@ -21,6 +22,7 @@ constexpr std::uint64_t kMaxQueuedBackgroundBytes = 16 << 20;
 constexpr std::uint64_t kMaxWriteBehindBytes = 8 << 20;
 // The largest record with blocks that a gateway sends: two blocks, and a head with the key.
 constexpr std::uint64_t kMaxClientRecordSize = 2 * kMaxBlockSize + kPageSize;
+constexpr std::size_t kMaxPrefetchedRecordCount = 256;
 // Bounds the replay after a crash.
 constexpr std::uint64_t kMaxUnflushedLogBytes = 256 << 20;
 
@@ -398,6 +400,13 @@ Status SegmentStore::scan_version_summaries(
 
 Task<> SegmentStore::prepare_batch(std::vector<const LogRecord*> records) {
   if (tables_.is_write_back_late()) co_await tables_.wait_for_write_back();
+  // The rows of a larger batch would leave the CPU's cache before their use.
+  const auto first_records =
+      std::span(records).first(std::min(records.size(), kMaxPrefetchedRecordCount));
+  if (context_.prefetch_observer) {
+    for (const LogRecord* record : first_records) context_.prefetch_observer(record->shard.group);
+  }
+  prefetch_rows(tables_, first_records);
   const auto load_records = [&] {
     for (const LogRecord* record : records) load_log_record(tables_, *record);
   };

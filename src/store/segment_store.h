@@ -39,6 +39,9 @@ class SegmentStore final : public Store, private LogListener {
   void set_saved_key_observer(std::function<void(GroupId, const ObjectKey&)> observer) override {
     context_.saved_key_observer = std::move(observer);
   }
+  void set_prefetch_observer(std::function<void(GroupId)> observer) override {
+    context_.prefetch_observer = std::move(observer);
+  }
   void set_observer(std::function<void(GroupId)> observer) override {
     context_.observer = std::move(observer);
   }

@@ -88,6 +88,7 @@ struct StoreContext {
       0;                            // Applied before the last attempt of an early flush.
   std::uint64_t request_count = 0;  // Client mutations and block reads; compaction yields to them.
   std::function<void(GroupId)> observer;
+  std::function<void(GroupId)> prefetch_observer;
   std::function<void(GroupId, const HashChange&)> hash_observer;
   std::function<void(GroupId, const ObjectKey&)> saved_key_observer;
   bool is_reclamation_requested = true;

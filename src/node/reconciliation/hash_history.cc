@@ -11,9 +11,8 @@ constexpr std::size_t kMaxEntryCount = 4096;
 }  // namespace
 
 void HashHistory::add_change(const HashChange& change, TimePoint now) {
-  expire_changes(now);
   if (entries_.size() == kMaxEntryCount) entries_.pop_front();
-  entries_.push_back({change, now});
+  entries_.push_back({change.timestamp_us, change.old_hash, change.new_hash, now});
 }
 
 void HashHistory::expire_changes(TimePoint now) {
@@ -22,15 +21,15 @@ void HashHistory::expire_changes(TimePoint now) {
 
 std::uint64_t HashHistory::get_settled_hash(std::uint64_t root_hash,
                                             std::uint64_t cutoff_us) const {
-  for (const auto& [change, time] : entries_) {
+  for (const Entry& change : entries_) {
     if (change.timestamp_us >= cutoff_us) root_hash -= change.new_hash - change.old_hash;
   }
   return root_hash;
 }
 
 bool HashHistory::contains_hash(std::uint64_t root_hash) const {
-  return std::ranges::any_of(
-      entries_, [&](const Entry& entry) { return entry.change.old_hash == root_hash; });
+  return std::ranges::any_of(entries_,
+                             [&](const Entry& entry) { return entry.old_hash == root_hash; });
 }
 
 }  // namespace dodeca

@@ -12,6 +12,7 @@ namespace dodeca {
 class HashHistory {
  public:
   void add_change(const HashChange& change, TimePoint now);
+  // Each round of anti-entropy calls this, and a change makes a round due.
   void expire_changes(TimePoint now);
   void clear_changes() { entries_.clear(); }
 
@@ -23,7 +24,9 @@ class HashHistory {
 
  private:
   struct Entry {
-    HashChange change;
+    std::uint64_t timestamp_us = 0;
+    std::uint64_t old_hash = 0;
+    std::uint64_t new_hash = 0;
     TimePoint time;
   };
 

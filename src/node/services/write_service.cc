@@ -1,5 +1,6 @@
 #include "node/services/write_service.h"
 
+#include "common/prefetch.h"
 #include "common/rare_path.h"
 #include "node/services/multipart_service.h"
 #include "node/services/request_validation.h"
@@ -66,6 +67,9 @@ Task<Result<EmptyResponse>> WriteService::handle_request(PutBlocksRequest reques
 
 void WriteService::handle_write(PutWriteRequest&& request, WriteResponder responder) {
   node_.connection.get_runtime().get_scheduler().record_client_request();
+  const GroupId group = request.header.shard.group;
+  prefetch_object(node_.table.find_state(group));
+  prefetch_object(node_.store.find_shard(group));
   Result<WriteLookup> lookup;
   const auto step = [&] {
     lookup = node_.table.check_fence(request.header).and_then([&](const ShardState* shard) {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "common/eviction_list.h"
+#include "common/prefetch.h"
 #include "store/index/index_access.h"
 #include "store/index/row_format.h"
 
@@ -53,6 +54,16 @@ class CachedTable {
     Slot& slot = *load_slot(key, may_be_stored, /*may_miss=*/false);
     if (!std::exchange(slot.is_dirty, true)) unsorted_dirty_slots_.push_back(&slot);
     return slot.value;
+  }
+
+  std::uint64_t compute_hash(std::string_view key) const { return hash_key(key).hash; }
+  // Prefetches the value whose key has `hash` and about `key_size` bytes, and returns it if it is
+  // cached. It is that of another key if the hashes collide.
+  const Value* prefetch_value(std::uint64_t hash, std::size_t key_size) const {
+    const auto position = slots_.find(KeyHash{hash});
+    if (position == slots_.end()) return nullptr;
+    prefetch_bytes(position->slot.get(), sizeof(Slot) + key_size);
+    return &position->slot->value;
   }
 
   // Calls visitor(key, value) for the non-empty values in `range` until it returns false. The
@@ -149,6 +160,9 @@ class CachedTable {
       ::operator delete(slot);
     }
   };
+  struct KeyHash {
+    std::uint64_t hash;
+  };
   struct HashedKey {
     std::uint64_t hash;
     std::string_view key;
@@ -171,6 +185,9 @@ class CachedTable {
     using is_transparent = void;
     bool operator()(const auto& left, const auto& right) const {
       return left.hash == right.hash && left.get_key() == right.get_key();
+    }
+    bool operator()(const KeyHash& left, const HashedSlot& right) const {
+      return left.hash == right.hash;
     }
   };
   struct KeyOrder {

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "common/prefetch.h"
+
 namespace dodeca::store {
 namespace {
 
@@ -206,6 +208,7 @@ std::vector<const LogRecord*> LogWriter::list_records(std::size_t record_count) 
   std::vector<const LogRecord*> records;
   records.reserve(record_count);
   for (const QueuedRecord& queued : queue_ | std::views::take(record_count)) {
+    prefetch_object(&queued);
     records.push_back(&queued.record);
   }
   return records;
