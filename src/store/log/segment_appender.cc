@@ -65,12 +65,14 @@ Task<Status> SegmentAppender::close() {
 }
 
 Task<Result<bool>> SegmentAppender::write_batch(BufferChain bytes, bool should_journal) {
+  const bool is_journaled = should_journal && journal_.accepts_batch(get_total_size(bytes));
+  // One copy costs less than the reference counts, checksum calls and I/O vectors of each record.
+  if (is_journaled) bytes = {join_buffers(bytes)};
   std::vector<FileWrite> writes;
+  writes.reserve(2);
   writes.push_back({file_, size_, std::move(bytes), Durability::kBuffered});
   // The segment comes first, so that a batch that is refused for lack of space leaves no entry.
-  if (should_journal && journal_.accepts_batch(get_total_size(writes[0].data))) {
-    writes.push_back(journal_.prepare_entry(segment_, size_, writes[0].data));
-  }
+  if (is_journaled) writes.push_back(journal_.prepare_entry(segment_, size_, writes[0].data));
   const WriteProgress progress = co_await directory_.write_files(writes);
   if (progress.completed_count == 0) co_return Failure(progress.status.error());
   files_.mark_unsynced(segment_, file_);
