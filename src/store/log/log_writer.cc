@@ -200,7 +200,11 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
       co_await appender_.append_batch(std::move(bytes), should_journal);
   DODECA_CO_RETURN_IF_ERROR(is_journaled);
   if (*is_journaled) pacer_.record_batch(runtime_.get_time() - start_time, awaited_count);
-  paced_time_ = start_time + (takes_all_records ? pacer_.get_interval() : 0ns);
+  // A batch that began between two polls would make a write wait for both.
+  paced_time_ =
+      takes_all_records
+          ? runtime_.get_poll_schedule().round_to_poll_time(start_time + pacer_.get_interval())
+          : start_time;
   co_return Status();
 }
 
