@@ -12,7 +12,7 @@ from harness.benchmark import (
     start_benchmark_cluster,
 )
 from harness.cluster import JsonObject, LocalCluster
-from harness.disk_model import use_disk_model
+from harness.disk_model import read_disk_counters, use_disk_model
 from harness.load import (
     LoadOptions,
     count_failed_requests,
@@ -20,6 +20,7 @@ from harness.load import (
     preload_objects,
     start_load,
 )
+from harness.usage import count_reads_by_outcome, format_shares
 
 P99_LIMIT_MS = 50
 LEASED_RACK = "r07"
@@ -76,8 +77,12 @@ def run_benchmark() -> int:
     piece_bytes = pieces_per_node * get_mean_object_size(workload) / 8
     fast_bytes = piece_bytes * (1 - arguments.cold_percent / 100) + pieces_per_node * OVERHEAD_BYTES
     fast_flags = [f"--fast-capacity={int(fast_bytes / FAST_LIVE_FRACTION)}B"]
-    with use_disk_model(int(piece_bytes / 10)), start_benchmark_cluster(
-        arguments, *(fast_flags if arguments.cold_percent < 100 else [])
+    # The page cache and the read copies share a tenth of the pieces' bytes.
+    copy_cache_bytes = int(piece_bytes / 40)
+    with use_disk_model(int(piece_bytes / 10) - copy_cache_bytes), start_benchmark_cluster(
+        arguments,
+        f"--copy-cache-size={copy_cache_bytes}B",
+        *(fast_flags if arguments.cold_percent < 100 else []),
     ) as cluster:
         workload_path = cluster.directory / "workload.json"
         workload_path.write_text(json.dumps(workload))
@@ -88,6 +93,9 @@ def run_benchmark() -> int:
         load_arguments = (f"--rate={arguments.rate}", f"--duration={arguments.duration}")
         with start_load(cluster, options, "--skip-preload", *load_arguments) as load:
             load.wait_for_timed_phase()
+            nodes = [process for process in cluster.read_description()["processes"]
+                     if process["name"] == "r01n01"]
+            initial_counters = read_disk_counters(nodes)
             time.sleep(arguments.warm_up)
             slow_bytes = count_bytes(cluster, "r01n01/segment-*[0-9a-f]")
             start_time = time.monotonic()
@@ -98,6 +106,10 @@ def run_benchmark() -> int:
                 time.sleep(1)
             move_rate = status["moved_bytes"] / (time.monotonic() - start_time)
             report = load.wait_for_report()
+        counters = read_disk_counters(nodes) - initial_counters
+        print("Reads:", format_shares(count_reads_by_outcome(cluster)))
+        print(f"r01n01 made {counters.seek_count / arguments.duration:.0f} seeks/s,"
+              f" and was {counters.busy_seconds / arguments.duration:.0%} busy.")
     print(f"The hard disk of r01n01 had {slow_bytes / piece_bytes:.0%} of its pieces' bytes."
           f" The lease took {grant_duration_s:.1f} s. The rebalance moved"
           f" {move_rate / arguments.nodes_per_rack / 1e6:.1f} MB/s per new node.")

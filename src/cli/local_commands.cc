@@ -47,6 +47,8 @@ std::vector<Parameter> make_shape_parameters() {
           make_count_parameter("gateways", "Number of S3 gateways", "1", kMaxLocalCount),
           {"node-capacity", ValueType::kSize, "Quota of each node", Occurrence::kOptional, "1GiB"},
           {"fast-capacity", ValueType::kSize, "Give each node a fast directory with this quota"},
+          {"copy-cache-size", ValueType::kSize,
+           "Each node's memory for read copies (default as `node run`)"},
           make_group_count_parameter(),
           {"https", ValueType::kFlag, "Serve S3 over HTTPS, with a self-signed certificate"},
           {"no-gateway-cache", ValueType::kFlag, "Turn the object cache of the gateways off"},

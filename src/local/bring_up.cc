@@ -28,9 +28,10 @@ Status check_shape(const Manifest& manifest, const ClusterShape& specified_shape
       if (flag == "no-gateway-cache")
         return std::string(number == 0 ? "the cache on" : "--no-gateway-cache");
       if (number == 0) return fmt::format("the default --{}", flag);
-      return fmt::format(
-          "--{} {}", flag,
-          flag.ends_with("-capacity") ? format_size(number) : std::to_string(number));
+      return fmt::format("--{} {}", flag,
+                         flag.ends_with("-capacity") || flag.ends_with("-size")
+                             ? format_size(number)
+                             : std::to_string(number));
     };
     return make_error(ErrorCode::kInvalidArgument,
                       "{} conflicts with the cluster in {}, which was created with {}",

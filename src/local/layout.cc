@@ -58,6 +58,10 @@ std::string format_config(const LocalProcess& process, const ClusterShape& shape
     text +=
         fmt::format("rack = \"{}\"\ncapacity = \"{}B\"\n", process.rack, shape.at("node-capacity"));
   }
+  if (const auto size = shape.find("copy-cache-size");
+      process.role == Role::kNode && size != shape.end() && size->second > 0) {
+    text += fmt::format("copy_cache_size = \"{}B\"\n", size->second);
+  }
   if (process.role == Role::kNode && get_fast_capacity(shape) > 0) {
     text += fmt::format("fast_directory = \"../{}\"\nfast_capacity = \"{}B\"\n",
                         get_fast_directory_name(process), get_fast_capacity(shape));

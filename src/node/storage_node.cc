@@ -47,7 +47,8 @@ class StorageNodeImplementation : public StorageNode {
  public:
   StorageNodeImplementation(Runtime& runtime, const std::vector<Directory*>& directories,
                             std::unique_ptr<Store> store, std::unique_ptr<RpcServer> server,
-                            const NodeOptions& options, std::string_view archive_content)
+                            const NodeOptions& options, std::string_view archive_content,
+                            std::shared_ptr<std::uint64_t> reserved_fast_bytes)
       : store_(std::move(store)),
         server_(std::move(server)),
         connection_(runtime, make_connection_options(options)),
@@ -65,7 +66,9 @@ class StorageNodeImplementation : public StorageNode {
         service_context_{*server_, connection_, *store_, table_, key_histories_},
         write_service_(service_context_, puller_, repairer_),
         read_service_(service_context_),
-        copy_service_(service_context_, options.copy_cache_bytes),
+        copy_service_(service_context_, options.copy_cache_bytes,
+                      {directories.front(), options.fast_directory, options.capacity_bytes,
+                       options.fast_capacity_bytes, std::move(reserved_fast_bytes)}),
         list_service_(service_context_),
         audit_service_(service_context_, puller_, repairer_),
         piece_source_(*server_, runtime, *store_, table_),
@@ -199,6 +202,7 @@ Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
     for (Directory* checked : directories)
       DODECA_CO_RETURN_IF_ERROR(co_await check_disk_owner(*checked, options.name));
   }
+  const auto reserved_fast_bytes = std::make_shared<std::uint64_t>();
   const StoreOptions store_options{
       options.credentials.cluster_id,
       options.capacity_bytes,
@@ -208,7 +212,8 @@ Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
       options.fast_directory,
       options.fast_capacity_bytes,
       [&] { return confirm_redundancy(runtime, directories, options); },
-      /*keeps_unrenewed_blobs=*/true};
+      /*keeps_unrenewed_blobs=*/true,
+      reserved_fast_bytes};
   auto store = co_await Store::open(runtime, directory, store_options);
   if (!store && is_index_unreadable(store.error())) {
     if (const Status status = co_await request_index_rebuild(runtime, *directories.back(), options);
@@ -229,8 +234,9 @@ Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
   DODECA_CO_RETURN_IF_ERROR(archive);
   auto server = RpcServer::create(runtime, options.credentials, options.listen_address);
   DODECA_CO_RETURN_IF_ERROR(server);
-  co_return std::make_unique<StorageNodeImplementation>(
-      runtime, directories, std::move(*store), std::move(*server), options, archive->get_view());
+  co_return std::make_unique<StorageNodeImplementation>(runtime, directories, std::move(*store),
+                                                        std::move(*server), options,
+                                                        archive->get_view(), reserved_fast_bytes);
 }
 
 }  // namespace dodeca

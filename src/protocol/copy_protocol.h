@@ -61,6 +61,7 @@ struct PutCopyRequest {
   ReadMark mark;
   std::optional<NodeId> second_home;  // A persistent home passes the request on to it.
   std::optional<ReadCopy> copy;
+  bool is_passed_on = false;
 };
 
 }  // namespace dodeca

@@ -24,6 +24,7 @@ class SegmentStore final : public Store, private LogListener {
   FeatureVersion get_format_version() const override { return context_.files.get_format_version(); }
   Task<Status> raise_format_version(FeatureVersion version) override;
   StoreUsage get_usage() const override;
+  DiskTimeBudget& get_slow_tier_time_budget() override { return context_.slow_tier_time; }
   const LatencyHistogram& get_commit_latency() const override { return log_->get_commit_latency(); }
   std::uint64_t get_read_error_count() const override {
     return context_.files.get_read_error_count() + other_read_error_count_;

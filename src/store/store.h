@@ -24,6 +24,10 @@
 
 namespace dodeca {
 
+namespace store {
+class DiskTimeBudget;
+}  // namespace store
+
 struct StoreOptions {
   ClusterId cluster_id{};
   std::uint64_t capacity_bytes = 0;  // A quota for all files, not a preallocation.
@@ -47,6 +51,8 @@ struct StoreOptions {
   // For a store that serves downloads: close also keeps the blobs whose first renewal may still
   // come.
   bool keeps_unrenewed_blobs = false;
+  // If not null, small blocks leave the fast directory as if it had this many more live bytes.
+  std::shared_ptr<const std::uint64_t> reserved_fast_bytes;
 };
 
 // The reserve of a smaller fast directory could not hold a compaction.
@@ -70,6 +76,8 @@ class Store : public RecordStore, public BlockStore, public StoreMaintenance {
   virtual Task<Status> close() = 0;
   // Completes when a failed write, sync or index read has stopped the store. Later operations fail.
   virtual Task<Error> wait_for_failure() = 0;
+  // For other users of the data directory. Requires: the store has a fast directory.
+  virtual store::DiskTimeBudget& get_slow_tier_time_budget() = 0;
 };
 
 }  // namespace dodeca

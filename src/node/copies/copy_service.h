@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/metrics_writer.h"
+#include "node/copies/copy_store.h"
 #include "node/copies/copy_table.h"
 #include "node/services/service_context.h"
 
@@ -9,7 +10,8 @@ namespace dodeca {
 // Makes a node the home of read copies. No other part of the node knows of them.
 class CopyService {
  public:
-  CopyService(const ServiceContext& node, std::size_t memory_bytes);
+  // Without a fast directory, it keeps the copies only in memory.
+  CopyService(const ServiceContext& node, std::size_t memory_bytes, CopyStoreOptions store_options);
 
   void write_metrics(MetricsWriter& writer) const;
 
@@ -17,6 +19,7 @@ class CopyService {
   // The server keeps the request until the handler ends.
   Task<Result<GetCopyResponse>> handle_request(const GetCopyRequest& request);
   Task<Result<PutCopyResponse>> handle_request(const PutCopyRequest& request);
+  void pass_on_request(PutCopyRequest request);
   // Returns whether the key has missed recently.
   bool record_miss(std::uint64_t key_hash);
   Task<> follow_feeds();
@@ -24,6 +27,7 @@ class CopyService {
 
   const ServiceContext node_;
   CopyTable table_;
+  std::optional<CopyStore> store_;
   std::vector<KeyHash> missed_keys_;
   bool is_following_ = false;
   std::set<MonitorId> polled_monitors_;  // Those with a pending poll.

@@ -24,6 +24,9 @@ class CopyTable {
 
   // Counts as a use. The pointer is null after a miss, and valid until the next change.
   const Entry* find_copy(std::uint64_t key_hash);
+  bool contains_key(std::uint64_t key_hash) const {
+    return entries_.find_value(key_hash) != nullptr;
+  }
   // Copies the bytes. Returns false, without an effect, if the table has a higher version, or as
   // much of this one.
   bool insert_copy(std::uint64_t key_hash, const Tag& tag, const ReadCopy& copy);

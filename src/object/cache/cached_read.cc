@@ -266,7 +266,7 @@ void CachedRead::update_home(const ReadResult* latest) {
     }
   }
   if (request.invalid_tag || request.copy || (is_current && !request.mark.cursors.empty())) {
-    context_.homes->send_copy(route_, std::move(request));
+    context_.homes->send_copy(route_, std::move(request), is_current && home_->is_from_second_home);
   }
 }
 

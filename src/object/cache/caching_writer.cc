@@ -14,13 +14,11 @@ constexpr std::uint64_t kMaxVolatileCopySize = 64 << 10;
 
 }  // namespace
 
-bool CachingWriter::uses_homes() const { return context_.homes && context_.homes->is_enabled(); }
-
 Task<Status> CachingWriter::append(Buffer data) {
   const bool has_whole_content = get_total_size(content_) == size_;
   size_ += data.size();
   if (has_whole_content && size_ <= kRowSize && content_.size() < kMaxSliceCount &&
-      (uses_homes() || context_.cache->admit_write(write_.get_key(), size_))) {
+      (context_.homes || context_.cache->admit_write(write_.get_key(), size_))) {
     content_.push_back(data);
   } else {
     content_.clear();
@@ -45,7 +43,7 @@ Task<Status> CachingWriter::commit(ObjectAttributes attributes) {
     cache.mark_version_clean(record,
                              cache.get_feeds().convert_mark(key_hash, write_.get_read_mark()));
   }
-  if (uses_homes()) send_copy(record, key_hash);
+  if (context_.homes && context_.homes->is_enabled()) send_copy(record, key_hash);
   co_return Status{};
 }
 

@@ -21,7 +21,6 @@ class CachingWriter final : public ObjectWriter {
   const Version& get_version() const override { return write_.get_version(); }
 
  private:
-  bool uses_homes() const;
   void send_copy(const WriteRecord& record, std::uint64_t key_hash);
 
   ReadContext& context_;

@@ -5,9 +5,19 @@
 namespace dodeca {
 namespace {
 
-// A read waits this long for a home that answers other calls. Its alternative costs 8 calls and
-// seeks, so an earlier hedge would add to an overload.
-constexpr Duration kFetchTimeout = 150ms;
+// How long a read waits for its last home. The owners cost 8 calls and seeks, so turning to them
+// earlier would add to an overload.
+struct WaitLimits {
+  Duration max_silence;
+  Duration timeout;
+};
+constexpr WaitLimits kVolatileLimits{kStalledDuration, 150ms};
+// A disk that seeks can keep its node silent for a while.
+constexpr WaitLimits kPersistentLimits{100ms, 500ms};
+constexpr Duration kCheckInterval = 5ms;
+// Each fetch earns one unit of credit, and a hedge to the second home costs this many.
+constexpr int kHedgeCost = 8;
+constexpr int kMaxHedgeCredit = 32 * kHedgeCost;
 constexpr Duration kRequestTimeout = 5s;
 
 template <class NodeSet, class Response>
@@ -42,8 +52,7 @@ HomeClient::HomeList HomeClient::list_reachable_homes(const GroupRoute& route,
   HomeList homes;
   for (const SlotIndex slot : get_home_slots(key_hash)) {
     const Holder& home = route.holders[slot];
-    if (home.is_up && connection_.get_rpc_client().get_unresponsive_duration(home.address) <
-                          kUnreachableDuration) {
+    if (home.is_up && get_silence(home) < kUnreachableDuration) {
       homes.push_back(&home);
       if (is_volatile(home)) break;
     }
@@ -51,8 +60,8 @@ HomeClient::HomeList HomeClient::list_reachable_homes(const GroupRoute& route,
   return homes;
 }
 
-bool HomeClient::is_stalled(const Holder& home) const {
-  return connection_.get_rpc_client().get_unresponsive_duration(home.address) >= kStalledDuration;
+Duration HomeClient::get_silence(const Holder& home) const {
+  return connection_.get_rpc_client().get_unresponsive_duration(home.address);
 }
 
 bool HomeClient::may_have_persistent_home(const GroupRoute& route, std::uint64_t key_hash) const {
@@ -63,21 +72,30 @@ bool HomeClient::may_have_persistent_home(const GroupRoute& route, std::uint64_t
 Task<std::optional<HomeReply>> HomeClient::fetch_copy(const GroupRoute& route,
                                                       GetCopyRequest request) {
   Runtime& runtime = connection_.get_runtime();
-  const TimePoint deadline = runtime.get_time() + kFetchTimeout;
+  const TimePoint start_time = runtime.get_time();
+  hedge_credit_ = std::min(hedge_credit_ + 1, kMaxHedgeCredit);
   const auto fetch = std::make_shared<Fetch>();
   const auto is_waiting = [&] { return !fetch->has_copy() && fetch->pending_count > 0; };
   const HomeList homes = list_reachable_homes(route, request.key_hash);
+  HomeList asked_homes;
   for (const Holder* home : homes) {
-    // A disk that seeks can make its node silent for that long.
-    const bool is_last = home == homes.back() || is_volatile(*home);
-    const bool waits_for_silence = is_last && !is_volatile(*home);
-    if (!waits_for_silence && is_stalled(*home)) continue;
+    const bool is_last = home == homes.back();
+    const WaitLimits limits = is_volatile(*home) ? kVolatileLimits : kPersistentLimits;
+    const auto is_stalled = [&](const Holder* other) {
+      return get_silence(*other) >= (is_last ? limits.max_silence : kStalledDuration);
+    };
+    if (is_stalled(home)) continue;
     start_call(*home, request, fetch);
-    TimePoint check_time = runtime.get_time() + kStalledDuration;
-    while (is_waiting()) {
+    asked_homes.push_back(home);
+    for (TimePoint check_time = runtime.get_time() + kStalledDuration; is_waiting();) {
       if (co_await fetch->changed.wait_until(runtime, check_time)) continue;
-      if (!is_last || check_time >= deadline || (!waits_for_silence && is_stalled(*home))) break;
-      check_time += kStalledDuration / 4;
+      if (check_time >= start_time + limits.timeout || std::ranges::any_of(asked_homes, is_stalled))
+        break;
+      if (!is_last && hedge_credit_ >= kHedgeCost) {
+        hedge_credit_ -= kHedgeCost;
+        break;
+      }
+      check_time += kCheckInterval;
     }
     if (fetch->has_copy() || is_volatile(*home)) break;
   }
@@ -101,10 +119,11 @@ void HomeClient::start_call(const Holder& home, const GetCopyRequest& request,
       });
 }
 
-void HomeClient::send_copy(const GroupRoute& route, PutCopyRequest request) {
+void HomeClient::send_copy(const GroupRoute& route, PutCopyRequest request,
+                           bool is_on_second_home) {
   const HomeList homes = list_reachable_homes(route, request.key_hash);
   if (homes.empty()) return;
-  if (homes.size() > 1) request.second_home = homes.back()->node;
+  if (homes.size() > 1 && !is_on_second_home) request.second_home = homes.back()->node;
   connection_.get_rpc_client()
       .prepare_call(homes.front()->address, request, kRequestTimeout)
       .set_callback([volatile_nodes = volatile_nodes_,

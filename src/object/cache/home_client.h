@@ -31,8 +31,8 @@ class HomeClient {
   // Returns the first response with a copy, else the last one, and nothing if no home answers in
   // time.
   Task<std::optional<HomeReply>> fetch_copy(const GroupRoute& route, GetCopyRequest request);
-  // Best effort. It sets `second_home`.
-  void send_copy(const GroupRoute& route, PutCopyRequest request);
+  // Best effort. It sets `second_home`, unless that home has the copy.
+  void send_copy(const GroupRoute& route, PutCopyRequest request, bool is_on_second_home = false);
 
  private:
   using HomeList = boost::container::static_vector<const Holder*, 2>;
@@ -40,11 +40,12 @@ class HomeClient {
   struct Fetch;
 
   HomeList list_reachable_homes(const GroupRoute& route, std::uint64_t key_hash) const;
-  bool is_stalled(const Holder& home) const;
+  Duration get_silence(const Holder& home) const;
   bool is_volatile(const Holder& home) const { return volatile_nodes_->contains(home.node); }
   void start_call(const Holder& home, const GetCopyRequest& request, std::shared_ptr<Fetch> fetch);
 
   ClusterConnection& connection_;
+  int hedge_credit_ = 0;
   // Those whose last response was not `is_persistent`. A call can outlive the client.
   std::shared_ptr<NodeSet> volatile_nodes_ = std::make_shared<NodeSet>();
 };

@@ -19,6 +19,7 @@ std::vector<SegmentId> Demotion::select_segments(std::uint64_t live_bytes) {
       context_.runtime.get_time() < retry_time_)
     return {};
   std::vector<SegmentId> segments = select_segments_with_large_blobs();
+  if (tier_.reserved_fast_bytes) live_bytes += *tier_.reserved_fast_bytes;
   const SpaceBudget& budget = context_.budget;
   demotes_small_blobs_ = segments.empty() && (budget.is_nearly_full(live_bytes) ||
                                               budget.get_headroom(live_bytes) <

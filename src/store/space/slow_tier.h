@@ -14,6 +14,7 @@ struct SlowTier {
   explicit SlowTier(const StoreOptions& options)
       : budget(options.capacity_bytes, 0),
         cold_segment_size(std::min(budget.get_segment_size(), options.fast_capacity_bytes / 16)),
+        reserved_fast_bytes(options.reserved_fast_bytes),
         // About as many as the small pieces that half of the fast directory holds.
         recent_reads(
             std::clamp<std::size_t>(options.fast_capacity_bytes / (16 << 10), 64, 8 << 20)) {}
@@ -28,6 +29,7 @@ struct SlowTier {
   // every block has room to move there.
   SpaceBudget budget;
   const std::uint64_t cold_segment_size;
+  const std::shared_ptr<const std::uint64_t> reserved_fast_bytes;  // See StoreOptions.
   std::uint64_t segment_bytes = 0;
   RecentReads recent_reads;
   // The bytes of full blocks that this process has appended, by segment, until their demotion.
