@@ -151,7 +151,7 @@ Commands make_gateway_commands() {
       "/etc/dodeca/s3.crt --tls-key /etc/dodeca/s3.key",
       {{"listen", ValueType::kAddress, "The address of the S3 endpoint", Occurrence::kRequired},
        {"threads", ValueType::kCount,
-        "Event loops (default: 2/3 of --cpus, else 3/8 of the cores and at most 12)",
+        "Event loops (default: 3/4 of --cpus, else 3/8 of the cores and at most 12)",
         Occurrence::kOptional, "", 256},
        {.name = "tls-certificate",
         .type = ValueType::kPath,

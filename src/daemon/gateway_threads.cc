@@ -14,7 +14,7 @@ constexpr std::size_t kMaxSharedEventLoopCount = 12;
 GatewayThreadPlan plan_gateway_threads(std::span<const int> cpus, bool are_cpus_dedicated,
                                        std::optional<std::size_t> event_loop_count) {
   const std::size_t default_count =
-      are_cpus_dedicated ? cpus.size() * 2 / 3
+      are_cpus_dedicated ? (3 * cpus.size() + 1) / 4
                          : std::min(get_gateway_cpu_count(cpus.size()), kMaxSharedEventLoopCount);
   const std::size_t loop_count = std::max<std::size_t>(event_loop_count.value_or(default_count), 1);
   GatewayThreadPlan plan;

@@ -23,8 +23,10 @@ auto is_unpinned(int thread_count) { return AllOf(SizeIs(thread_count), Each(std
 
 TEST(GatewayThreadsTest, GivesEachDedicatedCpuOneThread) {
   const GatewayThreadPlan plan = plan_threads(12, true);
-  EXPECT_THAT(plan.relays, ElementsAre(10, 11, 12, 13));
-  EXPECT_THAT(plan.event_loops, ElementsAre(14, 15, 16, 17, 18, 19, 20, 21));
+  EXPECT_THAT(plan.relays, ElementsAre(10, 11, 12));
+  EXPECT_THAT(plan.event_loops, ElementsAre(13, 14, 15, 16, 17, 18, 19, 20, 21));
+  EXPECT_THAT(plan_threads(2, true).event_loops, ElementsAre(11));
+  EXPECT_THAT(plan_threads(3, true).event_loops, ElementsAre(11, 12));
 }
 
 TEST(GatewayThreadsTest, PinsNothingIfThreadsWouldShareACpu) {
