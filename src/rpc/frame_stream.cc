@@ -59,8 +59,7 @@ std::optional<IncomingFrame> FrameStream::take_buffered_frame() {
   return IncomingFrame{header, input_.take_prefix(header.payload_size)};
 }
 
-Task<Status> FrameStream::write_frames(const std::vector<OutgoingFrame>& frames,
-                                       TimePoint deadline) {
+Task<Status> FrameStream::write_frames(std::span<const OutgoingFrame> frames, TimePoint deadline) {
   BufferChain chain;
   serialization::write_to_chain(chain, [&](auto& sink) { put_frames(sink, frames); });
   return write_bytes(std::move(chain), deadline);

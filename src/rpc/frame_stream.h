@@ -45,8 +45,9 @@ class FrameStream {
   Task<Result<IncomingFrame>> read_frame(std::size_t max_payload_size, TimePoint deadline);
   // Returns the next frame if an earlier read has received all of it. It has no size limit.
   std::optional<IncomingFrame> take_buffered_frame();
-  // Sends `frames` with one write to the stream. Large payload buffers are not copied.
-  Task<Status> write_frames(const std::vector<OutgoingFrame>& frames, TimePoint deadline);
+  // Sends `frames` with one write to the stream. Large payload buffers are not copied. The
+  // task does not refer to `frames`.
+  Task<Status> write_frames(std::span<const OutgoingFrame> frames, TimePoint deadline);
   // Requires: `bytes` consists of whole frames.
   Task<Status> write_bytes(BufferChain bytes, TimePoint deadline) {
     return stream_->write(std::move(bytes), deadline);

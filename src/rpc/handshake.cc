@@ -39,8 +39,8 @@ class Handshake {
   }
 
   Task<Status> send_message() {
-    return stream_.write_frames(
-        {OutgoingFrame::create(FrameType::kHandshake, 0, {Buffer(serialize(local_))})}, deadline_);
+    const auto frame = OutgoingFrame::create(FrameType::kHandshake, 0, {Buffer(serialize(local_))});
+    return stream_.write_frames({&frame, 1}, deadline_);
   }
 
   Task<Result<HandshakeMessage>> receive_message() {

@@ -71,9 +71,9 @@ void PeerConnection::start_call(OutgoingFrame request, Duration timeout, ReplyCa
                  Call{std::move(callback), deadline, timeout, request.header.method, is_large});
   unsent_bytes_ += request.get_queued_size();
   unsent_requests_.push_back(std::move(request));
-  schedule_expiry(deadline);
   mark_unresponsive();
-  schedule_ping();
+  schedule_ping();  // First, because its time is usually the earlier one.
+  schedule_expiry(deadline);
   output_queued_.notify_all();
   ensure_connection();
 }
@@ -339,25 +339,26 @@ Task<> PeerConnection::write_requests() {
   while (true) {
     while (unsent_bytes_ == 0 && !is_ping_queued_) co_await output_queued_.wait();
     co_await wait_for_ready_tasks();
-    Status written = co_await stream_->write_frames(take_batch(), kNoDeadline);
+    Status written = co_await write_batch();
     writing_bytes_ = 0;
     if (!written) co_return report_failure(written.error());
   }
 }
 
-std::vector<OutgoingFrame> PeerConnection::take_batch() {
+Task<Status> PeerConnection::write_batch() {
   auto end = unsent_requests_.begin();
   for (; end != unsent_requests_.end() && writing_bytes_ < kMaxBatchBytes; ++end) {
     writing_bytes_ += end->get_queued_size();
   }
   unsent_bytes_ -= writing_bytes_;
-  std::vector<OutgoingFrame> batch(std::move_iterator(unsent_requests_.begin()),
-                                   std::move_iterator(end));
-  unsent_requests_.erase(unsent_requests_.begin(), end);
+  std::size_t frame_count = end - unsent_requests_.begin();
   if (std::exchange(is_ping_queued_, false)) {
-    batch.insert(batch.begin(), OutgoingFrame::create(FrameType::kPing));
+    unsent_requests_.insert(unsent_requests_.begin(), OutgoingFrame::create(FrameType::kPing));
+    ++frame_count;
   }
-  return batch;
+  Task<Status> write = stream_->write_frames({unsent_requests_.data(), frame_count}, kNoDeadline);
+  unsent_requests_.erase(unsent_requests_.begin(), unsent_requests_.begin() + frame_count);
+  return write;
 }
 
 Task<> PeerConnection::read_replies() {

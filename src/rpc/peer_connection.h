@@ -74,7 +74,7 @@ class PeerConnection {
   void report_failure(const Error& cause);
 
   Task<> write_requests();
-  std::vector<OutgoingFrame> take_batch();
+  Task<Status> write_batch();
   Task<> read_replies();
   Status handle_reply(IncomingFrame&& frame);
 

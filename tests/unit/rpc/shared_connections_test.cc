@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "periodic_runtime.h"
 #include "simulated_rpc_fixture.h"
 
 namespace dodeca {
@@ -115,23 +116,6 @@ TEST_F(LinuxSharedConnectionsTest, MethodWithLargeResponsesIsDirectUntilTheyShri
   EXPECT_LT(count_relayed_calls(128 << 10), 30);
   EXPECT_GT(count_relayed_calls(100), 100);
 }
-
-// Reports a periodic schedule to an RpcServer, but reads at once. Its timers never run.
-class PeriodicRuntime final : public Runtime {
- public:
-  explicit PeriodicRuntime(Runtime& runtime) : runtime_(runtime) {}
-
-  TimePoint get_time() const override { return runtime_.get_time(); }
-  WallTime get_wall_time() const override { return runtime_.get_wall_time(); }
-  std::uint64_t generate_random() override { return runtime_.generate_random(); }
-  void fill_secure_random(std::span<char> output) override { runtime_.fill_secure_random(output); }
-  Network& get_network() override { return runtime_.get_network(); }
-  Duration get_cpu_delay() const override { return {}; }
-  PollSchedule get_poll_schedule() const override { return {TimePoint(5ms), 12ms}; }
-
- private:
-  Runtime& runtime_;
-};
 
 // A busy machine can make a call later, or let the schedule expire, so only a majority is checked.
 TEST_F(LinuxSharedConnectionsTest, HoldsCallsUntilShortlyBeforeThePollOfThePeer) {

@@ -38,8 +38,8 @@ class WireProtocolTest : public testing::Test, public SimulatedRpcPair {
     stream_.emplace(run_task(listener.value()->accept()).value());
     return future;
   }
-  void send_frame(OutgoingFrame frame) {
-    ASSERT_TRUE(run_task(stream_->write_frames({std::move(frame)}, kNoDeadline)));
+  void send_frame(const OutgoingFrame& frame) {
+    ASSERT_TRUE(run_task(stream_->write_frames({&frame, 1}, kNoDeadline)));
   }
   void send_handshake(const HandshakeMessage& message) {
     send_frame(OutgoingFrame::create(FrameType::kHandshake, 0, {Buffer(serialize(message))}));
