@@ -132,14 +132,16 @@ REMOVALS = {
         TWO_ROUND, "!(*latest)->is_saved", "false", "*SavesTheLaterVersion*"
     ),
     "staged-write": Removal(
-        CACHED_READ, "if (!latest->has_staged_writes)", "", "*ValidationDuringTheStage*"
+        CACHED_READ, " && !latest->has_staged_writes", "", "*ValidationDuringTheStage*"
     ),
     "clean-mark": Removal(
         CACHED_READ,
-        "(*record, mark)",
-        "(*record, (void(mark), "
-        "cache.get_feeds().make_clean_mark(*context.connection.get_map())))",
+        "clean_mark_ = mark;",
+        "clean_mark_ = feeds_.make_clean_mark(*context_.connection.get_map());",
         "*WriteDuringAValidation*",
+    ),
+    "copy-cursors": Removal(
+        CACHED_READ, "std::move(cursors)", "feeds_.list_cursors()", "*WriteDuringAValidation*"
     ),
     "date-of-predecessor": Removal(
         DATES,
@@ -238,12 +240,12 @@ REMOVALS = {
         WINDOW, "start_position_ = end_.position;", "", "*DoesNotAdvanceTheMarkOverAGap"
     ),
     "copy-announcement": Removal(
-        COPY_TABLE, "cursor.position <= position", "false", "*PastAWriteOfItsKey"
+        COPY_TABLE, "cursor.position <= position", "{} && false", "*PastAWriteOfItsKey"
     ),
     "copy-delayed-mark": Removal(
         COPY_TABLE, "!feed->is_clean_since(cursor, key_hash)", "false", "*DelayedMarkDoesNot*"
     ),
-    "copy-tag": Removal(COPY_TABLE, " && entry->tag == tag", "", "*MarkOfAHigherVersion*"),
+    "copy-tag": Removal(COPY_TABLE, "entry->tag == tag", "entry->tag <= tag", "*MarkOfAHigher*"),
     "commit-staged": Removal(
         "src/object/cache/commit_validation.h",
         " && response.is_free_of_stages",

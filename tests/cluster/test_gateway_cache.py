@@ -4,6 +4,7 @@ import itertools
 import json
 from pathlib import Path
 
+import pytest
 from harness.cluster import wait_until
 from harness.load import LoadOptions, count_failed_requests, start_load
 from support.monitoring import MonitoringClient
@@ -59,10 +60,13 @@ def test_caching_gateways_are_linearizable_during_faults_and_a_rebalance(
     cluster.verify_full_redundancy()
 
 
+@pytest.mark.parametrize(
+    "uses_cache, outcome", [(True, "validated_by_monitors"), (False, "copy_validated_by_monitors")]
+)
 def test_threads_of_two_gateways_validate_concurrent_reads_at_the_monitors(
-    start_cluster: ClusterFactory, tmp_path: Path
+    start_cluster: ClusterFactory, tmp_path: Path, uses_cache: bool, outcome: str
 ) -> None:
-    cluster = start_cluster("--gateways=2", "--gateway-threads=3", uses_cache=True)
+    cluster = start_cluster("--gateways=2", "--gateway-threads=3", uses_cache=uses_cache)
     workload_path = tmp_path / "hot-keys.json"
     workload = {
         "name": "hot-keys",
@@ -83,7 +87,7 @@ def test_threads_of_two_gateways_validate_concurrent_reads_at_the_monitors(
         seed = next(seeds)
         with start_load(cluster, LoadOptions(workload_path, f"load{seed}", seed)) as load:
             assert count_failed_requests(load.wait_for_report()) == 0
-        series = 'dodeca_gateway_cache_reads_total{outcome="validated_by_monitors"}'
+        series = f'dodeca_gateway_cache_reads_total{{outcome="{outcome}"}}'
         return all(monitoring.fetch_metrics(name)[series] >= 100 for name in ("gw1", "gw2"))
 
     wait_until(has_validated_at_monitors, "both gateways have validated reads at the monitors")

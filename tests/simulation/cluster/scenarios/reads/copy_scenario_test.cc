@@ -99,6 +99,7 @@ TEST_F(CopyScenarioTest, CommitBesideAStagedWriteMakesNoMark) {
   cluster_.remove_partition(stage_partition);
   wait_for_operations();
   ASSERT_EQ(cluster_.workload.get_failure_count(), 0);
+  ASSERT_TRUE(run_operation(kGet, writer_));
   EXPECT_FALSE(read_once());
 }
 
