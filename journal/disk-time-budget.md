@@ -34,6 +34,16 @@ The leader's [latency feedback](latency-feedback.md) counts only requests of up 
 
 A wrong guess was that the missing slot makes ranges slow: with the refill throttled to 1 MiB/s, their p99 was 75 ms.
 
+Those runs had rows of 8 x 64 KiB. With long runs per slot, a range that needs the missing slot reads 8 times its bytes, which dominates the p99. Three runs, of 200 ranges per column:
+
+| p99 without a refill, ms | With the slot missing, and its refill throttled to 1 MiB/s | Beside the refill | Refill, MB/s |
+|--:|--:|--:|--:|
+| 91 | 154 | 229 | 46 |
+| 102 | 244 | 213 | 30 |
+| 92 | 143 | 150 | 14 |
+
+The aim was twice the first column. The first two runs miss it, at 2.5 and 2.1 times. Why the third refill was so slow is unknown; its rate includes the swaps.
+
 ## What it does not cover
 
 - The log's batches on a disk without flash, compaction's reads and the index's own compactions take no turns. Client writes cause no pause.

@@ -7,9 +7,18 @@ The destination received 8 bytes per rebuilt byte. With 12 racks, all destinatio
 
 ## Measurements
 
-All figures are **modelled**: `./dev bench refill`, with 12 real nodes on `bench/disk_model` (8 ms per seek, 200 MB/s), 40 videos of 3.4 GB in all, a fast directory,
-and a page cache of a tenth of the pieces. The files were on tmpfs, and the 32-core machine had a load of 25 to 50 from other work, which lowers the rates but not
-the disk times. The rate is that at which bytes reach the destination's hard disk. Each row is one run, unless it has a range.
+All figures are **modelled**: `./dev bench refill`, with 12 real nodes on `bench/disk_model` (8 ms per seek, 200 MB/s), a fast directory, and a page cache of a tenth of the pieces.
+The files were on tmpfs, and the 32-core machine had a load of 25 to 65 from other work, which lowers the rates but hardly the disk times. The swap keeps the fast
+directory, so only pieces on hard disks are rebuilt. A long refill has the lower of the two rates.
+
+| Alternating runs, seeds 1 to 3 | Decoded, MB/s | Written, MB/s | Source disk ms per MiB | Seeks | MiB received |
+|---|---|---|---|---|--:|
+| Before | 46, 45, 46 | 48, 56, 81 | 154, 153, 159 | 12.1, 12.0, 12.8 | 8.01 |
+| After | 174, 128, 163 | 149, 113, 146 | 56, 53, 55 | 1.7, 1.4, 1.7 | 1.00 |
+
+The aim of 150 MB/s is narrowly missed. The hard disk idles between two cold segments, while the log is scanned and the index is flushed.
+
+The gain of each change was measured earlier, with 40 videos, a fast directory of 1 GiB or less, one write in flight, and only the rate of the writes. Each row is one run, unless it has a range.
 
 | Variant | MB/s | Source disk ms per MiB | Seeks | MiB read | MiB received |
 |---|--:|--:|--:|--:|--:|
@@ -20,7 +29,8 @@ the disk times. The rate is that at which bytes reach the destination's hard dis
 | All, but the destination decodes | 73 | 58 | 2.0 | 8.0 | 8.01 |
 | All, but cold segments in runs of 2 MiB | 73 | 61 | 2.4 | 8.0 | 1.00 |
 
-Up to a tenth of a source's pieces are still on its flash, which costs no disk time. A batch of 8 MiB would need 1 seek per MiB, but cold segments of 48 MiB split the pieces.
+A second run in flight raised the writes from 122 to 155 MB/s with a fast directory of 4 GiB, by a timing that ended up to one run early. With 1 GiB it showed no gain (99 and 105 MB/s).
+A batch of 8 MiB would need 1 seek per MiB, but cold segments of 48 MiB split the pieces.
 
 ## Decisions
 
@@ -32,7 +42,7 @@ Up to a tenth of a source's pieces are still on its flash, which costs no disk t
 | Who decodes | A random one of the batch's first 8 available sources | A decoder holds 64 MiB per batch. At the destination, that memory allows 2 batches at a time; spread over the sources it allows 7 |
 | What the destination believes | Complete ranges that match the writer's checksums | A proof of loss deletes former owners' pieces, so only the owner makes it. A crashed writer's stage costs its lookups twice |
 | Small pieces of a catch-up | Decoded by the destination | Their cost is CPU time per piece, which a further hop only raises |
-| The destination's writes | Runs of 16 MiB while no client reads, each overlapped with the reads of the next | Synced runs of 2 MiB limit a hard disk to 116 MB/s (calculated) |
+| The destination's writes | Runs of 16 MiB while no client reads, two at a time | Synced runs of 2 MiB limit a hard disk to 116 MB/s (calculated) |
 
 A decoder reads its own block through its own RPC server. That saves code, and costs a loopback copy of an eighth of the bytes.
 
