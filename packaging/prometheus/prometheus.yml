@@ -18,3 +18,16 @@ scrape_configs:
         labels: {role: node}
       - targets: ["10.0.0.5:7200"]
         labels: {role: gateway}
+
+  # The size of each bucket and user, which only the leader reports.
+  - job_name: s3-usage
+    scrape_interval: 1m
+    metrics_path: /usage
+    scheme: https
+    tls_config:
+      ca_file: monitoring.crt
+      server_name: dodeca
+    authorization:
+      credentials_file: viewer.token
+    static_configs:
+      - targets: ["10.0.1.2:7200", "10.0.2.2:7200", "10.0.3.2:7200"]

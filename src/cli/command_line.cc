@@ -22,6 +22,7 @@ std::string get_group_summary(const std::string& group) {
       {"config", "Show or change the cluster's settings"},
       {"key", "Manage S3 access keys"},
       {"user", "Manage the users of S3, and their limits"},
+      {"bucket", "Show the usage of buckets, or set a quota"},
       {"object", "Inspect an object"},
       {"cluster", "Create or upgrade a cluster, or rotate its secret"},
       {"generate", "Print the manual page, the completion or the reference"},

@@ -2,7 +2,6 @@
 
 #include "common/units.h"
 #include "http/text.h"
-#include "map/identity_change.h"
 
 namespace dodeca {
 namespace {
@@ -32,7 +31,11 @@ constexpr LimitParameter make_limit(const char* flag_name, const char* limit_nam
 // Below this byte rate, one block of a transfer would outlast the timeouts of clients.
 constexpr std::uint64_t kMinByteRate = 1 << 20;
 
-constexpr std::array kRateParameters = {
+constexpr std::array kLimits = {
+    make_limit<parse_size, format_size, 1>("max-size", kSizeLimit,
+                                           "A quota such as 10TiB, or none"),
+    make_limit<parse_integer, format_integer, 1>("max-objects", kObjectLimit,
+                                                 "A quota of objects and versions, or none"),
     make_limit<parse_integer, format_integer, 1>(
         "request-rate", kRequestRateLimit, "Requests per second through each gateway, or none"),
     make_limit<parse_rate, format_rate, kMinByteRate>(
@@ -41,7 +44,9 @@ constexpr std::array kRateParameters = {
 
 }  // namespace
 
-std::span<const LimitParameter> get_rate_parameters() { return kRateParameters; }
+std::span<const LimitParameter> get_bucket_limits() { return std::span(kLimits).first(2); }
+
+std::span<const LimitParameter> get_user_limits() { return kLimits; }
 
 void append_parameters(std::span<const LimitParameter> limits, std::vector<Parameter>& parameters) {
   for (const LimitParameter& limit : limits)
@@ -61,9 +66,17 @@ void apply_arguments(std::span<const LimitParameter> parameters, const Arguments
   }
 }
 
-std::string format_limit(const LimitParameter& parameter, const Limits& limits) {
-  const auto entry = limits.find(parameter.limit_name);
-  return entry == limits.end() ? "" : parameter.format(entry->second);
+void describe_usage(const BucketUsage* usage, std::span<const LimitParameter> parameters,
+                    const Limits& limits, std::vector<std::string>& row, Json& json) {
+  json["size_bytes"] = usage != nullptr ? Json(usage->size_bytes) : Json();
+  json["object_count"] = usage != nullptr ? Json(usage->object_count) : Json();
+  json["limits"] = limits;
+  row.push_back(usage != nullptr ? format_size(usage->size_bytes) : "?");
+  row.push_back(usage != nullptr ? format_integer(usage->object_count) : "?");
+  for (const LimitParameter& parameter : parameters) {
+    const std::uint64_t limit = get_limit(limits, parameter.limit_name);
+    row.push_back(limit == 0 ? "" : parameter.format(limit));
+  }
 }
 
 }  // namespace dodeca

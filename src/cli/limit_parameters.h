@@ -3,11 +3,11 @@
 #include <span>
 
 #include "config/parameters.h"
+#include "map/identity_change.h"
+#include "record/bucket_usage.h"
 #include "report/report.h"
 
 namespace dodeca {
-
-using Limits = std::map<std::string, std::uint64_t>;
 
 // A flag that sets one of Limits, or removes it with the value "none".
 struct LimitParameter {
@@ -19,12 +19,15 @@ struct LimitParameter {
   Status (*validate)(const std::string& text);
 };
 
-std::span<const LimitParameter> get_rate_parameters();
+std::span<const LimitParameter> get_bucket_limits();
+std::span<const LimitParameter> get_user_limits();
 
 void append_parameters(std::span<const LimitParameter> limits, std::vector<Parameter>& parameters);
 void apply_arguments(std::span<const LimitParameter> parameters, const Arguments& arguments,
                      Limits& limits);
-// Returns the empty string if the limit is not set.
-std::string format_limit(const LimitParameter& parameter, const Limits& limits);
+// Appends the columns SIZE and OBJECTS and one per parameter, and sets the same in `json`. `usage`
+// is null if it is unknown.
+void describe_usage(const BucketUsage* usage, std::span<const LimitParameter> parameters,
+                    const Limits& limits, std::vector<std::string>& row, Json& json);
 
 }  // namespace dodeca

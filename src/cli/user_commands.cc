@@ -4,6 +4,7 @@
 #include "config/files.h"
 #include "config/secure_random.h"
 #include "protocol/identity_protocol.h"
+#include "protocol/usage_protocol.h"
 #include "report/admin_reports.h"
 #include "s3/policy/policy_parser.h"
 
@@ -25,7 +26,7 @@ Result<IdentityChange> read_user(AdminClient& client, const Arguments& arguments
 }
 
 Status apply_user_arguments(const Arguments& arguments, Identity& user) {
-  apply_arguments(get_rate_parameters(), arguments, user.limits);
+  apply_arguments(get_user_limits(), arguments, user.limits);
   if (!arguments.is_specified("policy-file")) return {};
   const Result<std::string> file = read_text_file(arguments.get_path("policy-file"));
   DODECA_RETURN_IF_ERROR(file);
@@ -61,6 +62,7 @@ Result<Report> run_create(AdminClient& client, const Arguments& arguments) {
         "user={0} exists with other settings; to change them, run: dodeca user set {0}",
         arguments.get_text("user"));
   }
+  change->adopted_buckets = arguments.get_list("own-bucket");
   return commit_change(client, std::move(*change), "created");
 }
 
@@ -70,6 +72,7 @@ Result<Report> run_set(AdminClient& client, const Arguments& arguments) {
   if (!change->value)
     return make_error(ErrorCode::kNotFound, "user={} does not exist", arguments.get_text("user"));
   DODECA_RETURN_IF_ERROR(apply_user_arguments(arguments, *change->value));
+  change->adopted_buckets = arguments.get_list("own-bucket");
   return commit_change(client, std::move(*change), "updated");
 }
 
@@ -85,6 +88,8 @@ Result<Report> run_delete(AdminClient& client, const Arguments& arguments) {
 Result<Report> run_list(AdminClient& client, const Arguments& /*arguments*/) {
   const Result<MapPointer> map = client.fetch_map();
   DODECA_RETURN_IF_ERROR(map);
+  Result<UsageReport> usage =
+      (*map)->identities.empty() ? UsageReport() : client.call_leader(GetBucketUsageRequest{});
   std::map<std::string, std::size_t> key_counts;
   for (const auto& [id, key] : (*map)->access_keys) ++key_counts[key.user];
   Report report{.json = {{"users", Json::array()}}};
@@ -95,17 +100,18 @@ Result<Report> run_list(AdminClient& client, const Arguments& /*arguments*/) {
     report.json["users"].push_back({{"name", name},
                                     {"creation_time", format_timestamp(user.creation_time)},
                                     {"key_count", key_counts[name]},
-                                    {"policies", user.policies},
-                                    {"limits", user.limits}});
+                                    {"policies", user.policies}});
     std::vector<std::string> policy_names;
     for (const auto& [policy_name, text] : user.policies) policy_names.push_back(policy_name);
     rows.push_back({name, format_timestamp(user.creation_time), std::to_string(key_counts[name]),
                     fmt::to_string(fmt::join(policy_names, ","))});
-    for (const LimitParameter& limit : get_rate_parameters())
-      rows.back().push_back(format_limit(limit, user.limits));
+    describe_usage(usage ? &usage->users[name] : nullptr, get_user_limits(), user.limits,
+                   rows.back(), report.json["users"].back());
   }
+  if (!usage) report.add_line("The usage is unknown: {}", usage.error().message);
   if (rows.empty()) report.add_line("There is no user.");
-  report.add_table({"USER", "CREATED", "KEYS", "POLICIES", "REQUEST RATE", "BYTE RATE"},
+  report.add_table({"USER", "CREATED", "KEYS", "POLICIES", "SIZE", "OBJECTS", "MAX SIZE",
+                    "MAX OBJECTS", "REQUEST RATE", "BYTE RATE"},
                    std::move(rows));
   return report;
 }
@@ -118,8 +124,10 @@ std::vector<Parameter> make_setting_parameters() {
   std::vector<Parameter> parameters = {
       make_user_parameter(),
       {"policy-file", ValueType::kPath,
-       "A policy in AWS's language, which replaces all of the user's"}};
-  append_parameters(get_rate_parameters(), parameters);
+       "A policy in AWS's language, which replaces all of the user's"},
+      {"own-bucket", ValueType::kName, "A bucket that counts toward the user's usage from now on",
+       Occurrence::kRepeated}};
+  append_parameters(get_user_limits(), parameters);
   parameters.push_back(make_reason_parameter());
   return parameters;
 }
@@ -133,7 +141,8 @@ Commands make_user_commands() {
                          "news --policy-file news.json", make_setting_parameters(), run_create),
       make_admin_command("user set", "Change the policy or the limits of a user",
                          "news --request-rate 500", make_setting_parameters(), run_set),
-      make_admin_command("user list", "List the users", "", {}, run_list),
+      make_admin_command("user list", "List the users, with their usage and limits", "", {},
+                         run_list),
       make_admin_command("user delete", "Delete a user that has no key", "news",
                          {make_user_parameter(), make_reason_parameter()}, run_delete),
   };

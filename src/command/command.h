@@ -39,6 +39,7 @@ Commands make_recovery_commands();
 Commands make_setting_commands();
 Commands make_key_commands();
 Commands make_user_commands();
+Commands make_bucket_commands();
 Commands make_inspection_commands();
 Commands make_cluster_commands();
 Commands make_secret_commands();

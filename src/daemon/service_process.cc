@@ -36,6 +36,7 @@ MonitoringSources make_monitoring_sources(Service& service, const std::string& n
     return make_finished_task({});
   };
   if constexpr (std::is_same_v<Service, Monitor>) {
+    sources.write_usage_metrics = std::bind_front(&Monitor::write_usage_metrics, &service);
     sources.render_dashboard = [&service, name] { return fetch_dashboard(service, name); };
   }
   return sources;

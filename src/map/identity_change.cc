@@ -72,12 +72,20 @@ Status apply_identity_change(const IdentityChange& change, WallTime time, Cluste
   next.id = change.id;
   next.creation_time = previous.creation_time;
   next.revision = previous.revision;
-  if (exists && change.value && next == previous) return {};
+  const std::string user = change.name.substr(change.name.find('/') + 1);
+  bool has_effect = !exists || !change.value || next != previous;
+  for (const std::string& name : change.adopted_buckets) {
+    if (!map.buckets.contains(name))
+      return make_error(ErrorCode::kNotFound, "bucket={} does not exist", name);
+    has_effect |= map.buckets[name].owner != user;
+  }
+  if (!has_effect) return {};
   if (previous.id != change.id || previous.revision != change.base_revision) {
     return make_error(ErrorCode::kAlreadyExists, "{} was changed concurrently; repeat the request",
                       change.name);
   }
   if (!change.value) return delete_identity(change.name, map);
+  for (const std::string& name : change.adopted_buckets) map.buckets[name].owner = user;
   next.revision = map.epoch;
   map.identities[change.name] = std::move(next);
   return {};

@@ -15,14 +15,18 @@ inline std::string make_user_identity(std::string_view user) {
   return fmt::format("{}{}", kUserPrefix, user);
 }
 
-// The names in Identity::limits.
+using Limits = decltype(Identity::limits);
+
+// The names in Limits. A bucket can have the first two.
+inline constexpr const char* kSizeLimit = "max_size_bytes";
+inline constexpr const char* kObjectLimit = "max_objects";
 inline constexpr const char* kRequestRateLimit = "requests_per_second";
 inline constexpr const char* kByteRateLimit = "bytes_per_second";
 
 // Returns 0 if there is no such limit.
-inline std::uint64_t get_limit(const Identity& identity, const char* name) {
-  const auto entry = identity.limits.find(name);
-  return entry == identity.limits.end() ? 0 : entry->second;
+inline std::uint64_t get_limit(const Limits& limits, const char* name) {
+  const auto entry = limits.find(name);
+  return entry == limits.end() ? 0 : entry->second;
 }
 
 // Replaces an identity as a whole, unless it has changed since the caller read it. A delayed
@@ -32,6 +36,7 @@ struct IdentityChange {
   std::uint64_t id = 0;
   Epoch base_revision = 0;        // 0 for a new identity.
   std::optional<Identity> value;  // Absent to delete it. Only its policies and limits are used.
+  std::vector<std::string> adopted_buckets;  // The user becomes their owner.
 };
 
 // Accepts the names of users, roles, policies and sessions that AWS accepts.

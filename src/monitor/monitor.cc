@@ -17,6 +17,7 @@
 #include "monitor/services/monitor_group_service.h"
 #include "monitor/services/topology_service.h"
 #include "monitor/services/upgrade_service.h"
+#include "monitor/services/usage_service.h"
 #include "monitor/services/witness_service.h"
 #include "monitor/state_comparison.h"
 #include "monitor/status/monitor_metrics.h"
@@ -96,6 +97,7 @@ class MonitorServer {
   void write_metrics(MetricsWriter& writer) const {
     write_monitor_metrics(context_, leader_, writer);
   }
+  UsageService& get_usage_service() { return usage_service_; }
 
  private:
   void register_all_handlers() {
@@ -147,6 +149,7 @@ class MonitorServer {
         catalog_service_);
     register_leader_handlers<GetLeaderTimeRequest, ChangeBucketRequest, ChangeIdentityRequest>(
         catalog_service_);
+    register_leader_handlers<GetBucketUsageRequest>(usage_service_);
     register_leader_handlers<RaiseFeatureVersionRequest>(upgrade_service_);
   }
 
@@ -181,7 +184,10 @@ class MonitorServer {
 
   Task<Result<ClusterOverview>> serve_overview() {
     DODECA_CO_RETURN_IF_ERROR(co_await leader_.confirm_leadership());
-    co_return co_await make_cluster_overview(context_, leader_);
+    Result<UsageReport> usage = co_await usage_service_.handle_request({});
+    ClusterOverview overview = co_await make_cluster_overview(context_, leader_);
+    if (usage) overview.usage = std::move(*usage);
+    co_return overview;
   }
 
   Task<Result<ForwardToLeaderRequest::Response>> forward_request(ForwardToLeaderRequest request) {
@@ -233,6 +239,7 @@ class MonitorServer {
   TopologyService topology_service_{context_, leader_.get_detector(), leader_.get_move_scheduler()};
   MonitorGroupService monitor_group_service_{context_, leader_.get_lease_queue()};
   CatalogService catalog_service_{context_, verifier_};
+  UsageService usage_service_{context_, client_};
   UpgradeService upgrade_service_;
   AttemptService attempt_service_;
   WitnessService witness_service_{context_, options_.id, options_.announcement_capacity};
@@ -306,6 +313,10 @@ class MonitorProcess final : public Monitor {
     writer.add_gauge("dodeca_monitor_free_bytes", "Free bytes of the monitor's file system.",
                      free_bytes_);
     server_->write_metrics(writer);
+  }
+
+  Task<Status> write_usage_metrics(MetricsWriter& writer) override {
+    return server_->get_usage_service().write_metrics(writer);
   }
 
   Task<Result<ClusterOverview>> fetch_overview() override {

@@ -51,6 +51,8 @@ class Monitor {
   // Succeeds if this monitor has caught up and knows a leader.
   virtual Status check_readiness() const = 0;
   virtual void write_metrics(MetricsWriter& writer) const = 0;
+  // Writes nothing unless this monitor leads. It then asks the nodes.
+  virtual Task<Status> write_usage_metrics(MetricsWriter& writer) = 0;
   // Asks the leader, which may be this monitor.
   virtual Task<Result<ClusterOverview>> fetch_overview() = 0;
 };

@@ -21,6 +21,7 @@
 #include "node/services/recovery_service.h"
 #include "node/services/write_service.h"
 #include "protocol/reachability_protocol.h"
+#include "protocol/usage_protocol.h"
 #include "store/unreadable_index.h"
 
 namespace dodeca {
@@ -88,6 +89,10 @@ class StorageNodeImplementation : public StorageNode {
       return connection_.get_map_history().serve_request(request);
     });
     server_->register_handler<GatewayPingRequest>(tasks_, answer_ping);
+    server_->register_inline_handler<CountBucketUsageRequest>(
+        [this](const CountBucketUsageRequest& request, Responder<BucketUsages> responder) {
+          responder.send_reply(store_->sum_bucket_usage(request.groups));
+        });
     tasks_.spawn(watch_store());
     tasks_.spawn(send_health_reports(
         runtime, "node " + options.name, options.get_certificates,

@@ -18,10 +18,10 @@ struct ChangeIdentityRequest {
 // A leader of an older release would ignore the user and the expiry time of a new key.
 inline Status check_identity_support(const ClusterMap& map) {
   if (map.header.feature_version >= kFeatureVersion4) return {};
-  return make_error(
-      ErrorCode::kFailedPrecondition,
-      "users, expiring keys and quotas need feature_version={}; run `dodeca cluster upgrade`",
-      kFeatureVersion4);
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "users, expiring keys, usage and quotas need feature_version={}; run `dodeca "
+                    "cluster upgrade`",
+                    kFeatureVersion4);
 }
 
 }  // namespace dodeca

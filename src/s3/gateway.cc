@@ -126,7 +126,7 @@ struct Gateway::Components {
         server(runtime, std::move(listener), service, options.max_connection_count) {
     service.set_name(options.name);
     service.set_rate_limiter(std::move(options.rate_limiter));
-    service.serve_identities(backend.get_connection());
+    service.set_connection(backend.get_connection());
     service.set_origin_options(std::move(options.origin));
     service.set_access_log(std::move(options.access_log));
     service.set_domains(std::move(options.domains));

@@ -23,6 +23,11 @@ std::string_view get_path(const HttpRequest& request) {
   return request.target.substr(0, request.target.find('?'));
 }
 
+// A completion adds no bytes, and must not fail for the sake of its own parts.
+bool adds_data(const Route& route) {
+  return route.action.name == kPutObjectAction.name && route.name != "CompleteMultipartUpload";
+}
+
 }  // namespace
 
 Task<HttpResponse> S3Service::handle_request(const HttpRequest& request, HttpExchange& exchange) {
@@ -158,6 +163,10 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
     // The bucket may have entered the map just now, with its policy.
     if (backend_.get_map()->epoch != initial_epoch)
       DODECA_CO_RETURN_IF_ERROR(access.authorize_route(*route));
+  }
+  if (quota_enforcer_ && adds_data(**route) && quota_enforcer_->has_quota(request.bucket)) {
+    const std::uint64_t size = form != nullptr ? 0 : get_stated_body_size(request.http);
+    DODECA_CO_RETURN_IF_ERROR(co_await quota_enforcer_->admit_upload(request.bucket, size));
   }
   if (const auto acl = request.find_header(kAclHeader))
     DODECA_CO_RETURN_IF_ERROR(co_await admit_acl(context, *acl));

@@ -2,6 +2,7 @@
 
 #include "cluster/client_traffic.h"
 #include "s3/identity/identity_service.h"
+#include "s3/limits/quota_enforcer.h"
 #include "s3/limits/rate_limiter.h"
 #include "s3/routing/router.h"
 #include "s3/transfer/admission_controller.h"
@@ -23,9 +24,10 @@ class S3Service final : public HttpHandler {
   // Errors state it as their HostId.
   void set_name(std::string name) { name_ = std::move(name); }
   void set_origin_options(OriginOptions options) { origin_options_ = std::move(options); }
-  // Makes it also serve IAM and STS. `connection` must outlive the service.
-  void serve_identities(ClusterConnection& connection) {
+  // Makes it serve IAM and STS, and enforce quotas. `connection` must outlive the service.
+  void set_connection(ClusterConnection& connection) {
     identity_service_.emplace(backend_, connection, region_);
+    quota_enforcer_.emplace(backend_, connection);
   }
   void set_rate_limiter(std::shared_ptr<RateLimiter> limiter) {
     rate_limiter_ = std::move(limiter);
@@ -67,6 +69,7 @@ class S3Service final : public HttpHandler {
   AdmissionController write_admission_;
   Authenticator authenticator_{backend_};
   std::optional<IdentityService> identity_service_;
+  std::optional<QuotaEnforcer> quota_enforcer_;
   TrafficMeter traffic_meter_;
   TimePoint next_log_time_ = TimePoint::min();
 };

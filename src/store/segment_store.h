@@ -61,6 +61,7 @@ class SegmentStore final : public Store, private LogListener {
   Task<Status> discard_record(ShardId shard, WriteId id) override;
   Task<Status> drop_bucket(BucketId bucket) override;
   Task<Result<std::set<BucketId>>> list_buckets() override;
+  Result<BucketUsages> sum_bucket_usage(std::span<const GroupId> groups) override;
 
   Task<Result<PutWriteResult>> put_write(ShardId shard, WriteRecord record,
                                          std::vector<Block> blocks, WriteOptions options) override;
@@ -168,6 +169,7 @@ class SegmentStore final : public Store, private LogListener {
   PrefetchTracker prefetches_;
   QuarantineRechecker rechecker_{context_};
   bool is_closed_ = false;
+  bool has_started_usage_count_ = false;
   std::uint64_t other_read_error_count_ = 0;                // See record_read_error.
   TimePoint last_room_time_ = context_.runtime.get_time();  // See StoreUsage::full_duration.
   Notifier flush_due_;

@@ -1,5 +1,6 @@
 // The operations of SegmentStore that remove garbage.
 
+#include "store/index/migration.h"
 #include "store/segment_store.h"
 
 namespace dodeca::store {
@@ -78,6 +79,27 @@ Task<Result<std::set<BucketId>>> SegmentStore::list_buckets() {
   }
   DODECA_CO_RETURN_IF_ERROR(context_.failure.get_status());
   co_return buckets;
+}
+
+Result<BucketUsages> SegmentStore::sum_bucket_usage(std::span<const GroupId> groups) {
+  DODECA_RETURN_IF_ERROR(context_.failure.get_status());
+  if (get_format_version() < kFeatureVersion4 || is_closed_)
+    return make_error(ErrorCode::kFailedPrecondition, "the store is closed or has an old format");
+  if (!tables_.index_header.is_usage_counted && !std::exchange(has_started_usage_count_, true))
+    tasks_.spawn(count_existing_usage(context_.runtime, tables_));
+  if (!tables_.index_header.is_usage_counted)
+    return make_error(ErrorCode::kUnavailable,
+                      "the objects from before the upgrade are being counted");
+  BucketUsages sums;
+  for (const GroupId group : groups) {
+    const ShardStatus* const shard = tables_.find_shard(group);
+    if (shard == nullptr || shard->is_being_removed || shard->id.slot >= kUsageSlotCount) {
+      return make_error(ErrorCode::kFailedPrecondition, "the store does not count group={}",
+                        to_integer(group));
+    }
+    tables_.usage.sum_group(group, sums);
+  }
+  return sums;
 }
 
 Task<> SegmentStore::run_part_removals(bool has_work) {

@@ -4,9 +4,11 @@
 // rules that all operations share.
 
 #include <set>
+#include <span>
 
 #include "common/feature_version.h"
 #include "common/latency_histogram.h"
+#include "record/bucket_usage.h"
 #include "record/write_record.h"
 #include "runtime/runtime.h"
 
@@ -99,6 +101,10 @@ class StoreMaintenance {
 
   // Returns the buckets that have a record, at the cost of a few lookups for each.
   virtual Task<Result<std::set<BucketId>>> list_buckets() = 0;
+  // Served from memory. Returns kFailedPrecondition unless the store has a shard of each group, in
+  // a slot below kUsageSlotCount, and format version 4. The first call starts to count the records
+  // of earlier formats, and it returns kUnavailable until that has finished.
+  virtual Result<BucketUsages> sum_bucket_usage(std::span<const GroupId> groups) = 0;
 };
 
 }  // namespace dodeca

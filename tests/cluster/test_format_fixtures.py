@@ -161,6 +161,16 @@ def test_upgraded_cluster_decodes_every_object(version: int, scratch_directory: 
         cluster.run_local("up")
         assert cluster.get_status()["feature_version"] == max(version, MIN_SERVED_VERSION)
         cluster.upgrade_feature_version()
+        expected_counts = {
+            name: sum(entry is not None for entry in objects.values())
+            for name, objects in expected["buckets"].items()
+        }
+
+        def has_counted_objects() -> bool:
+            buckets = cluster.query_json("bucket", "list")["buckets"]
+            return {entry["name"]: entry["object_count"] for entry in buckets} == expected_counts
+
+        wait_until(has_counted_objects, "the usage includes the objects of the old format")
         cluster.run_local("down")
         cluster.run_local("up")
         verify_cluster(cluster, expected)

@@ -48,6 +48,13 @@ class DashboardWriter {
     write_leases();
     write_abnormal_nodes();
     html_.add_markup("</div>");
+    if (overview_.usage) {
+      html_.add_markup("<div class=row>");
+      write_usage("buckets", "Largest buckets", "Bucket", overview_.usage->buckets,
+                  "dodeca bucket list");
+      write_usage("users", "Largest users", "User", overview_.usage->users, "dodeca user list");
+      html_.add_markup("</div>");
+    }
     write_events();
   }
 
@@ -402,6 +409,22 @@ class DashboardWriter {
                        format_countdown(node.transitions.front().time, status_.time));
     }
     end_limited_table(nodes.size(), "dodeca status");
+    html_.add_markup("</section>");
+  }
+
+  void write_usage(std::string_view id, std::string_view title, std::string_view heading,
+                   const std::map<std::string, BucketUsage>& usages, std::string_view command) {
+    std::vector<std::pair<std::string_view, BucketUsage>> rows(usages.begin(), usages.end());
+    std::ranges::sort(rows, {},
+                      [](const auto& row) { return std::pair(~row.second.size_bytes, row.first); });
+    begin_section(id, title);
+    begin_records({heading, "Size", "Objects"});
+    for (const auto& [name, usage] : rows | std::views::take(kMaxRowCount)) {
+      add_cell("text", name);
+      add_cell("nowrap", format_size(usage.size_bytes));
+      add_cell("nowrap", std::to_string(usage.object_count));
+    }
+    end_limited_table(rows.size(), command);
     html_.add_markup("</section>");
   }
 

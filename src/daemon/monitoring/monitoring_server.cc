@@ -17,6 +17,7 @@
 namespace dodeca {
 namespace {
 
+constexpr std::string_view kMetricsContentType = "text/plain; version=0.0.4; charset=utf-8";
 constexpr std::size_t kMaxConnectionCount = 64;
 
 std::string make_content_security_policy() {
@@ -164,11 +165,13 @@ Task<HttpResponse> MonitoringServer::handle_request(const HttpRequest& request,
     exchange.set_replaceable(true);  // The client has shown no token.
     co_return make_health_response(status);
   }
-  if (path != "/metrics" && (path != "/" || !sources_.render_dashboard)) {
+  if (path != "/metrics" && (path != "/" || !sources_.render_dashboard) &&
+      (path != "/usage" || !sources_.write_usage_metrics)) {
     co_return make_response(404, "try /health/ready or /metrics; monitors serve the dashboard\n");
   }
   if (std::optional<HttpResponse> refusal = refuse_viewer(request)) co_return std::move(*refusal);
   if (path == "/metrics") co_return co_await serve_metrics();
+  if (path == "/usage") co_return co_await serve_usage();
   co_return make_response(200, co_await sources_.render_dashboard(), "text/html; charset=utf-8");
 }
 
@@ -208,7 +211,14 @@ Task<HttpResponse> MonitoringServer::serve_metrics() {
     const Status status = co_await sources_.write_metrics(writer);
     if (!status) co_return make_health_response(status);
   }
-  co_return make_response(200, writer.format_text(), "text/plain; version=0.0.4; charset=utf-8");
+  co_return make_response(200, writer.format_text(), kMetricsContentType);
+}
+
+Task<HttpResponse> MonitoringServer::serve_usage() {
+  MetricsWriter writer;
+  const Status status = co_await sources_.write_usage_metrics(writer);
+  if (!status) co_return make_health_response(status);
+  co_return make_response(200, writer.format_text(), kMetricsContentType);
 }
 
 }  // namespace dodeca

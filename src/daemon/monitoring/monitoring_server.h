@@ -34,6 +34,8 @@ struct MonitoringSources {
   std::function<Task<Status>()> check_readiness;
   std::function<Task<Status>()> check_writes;
   std::function<Task<Status>(MetricsWriter&)> write_metrics;
+  // Unlike the others, these name buckets and users.
+  std::function<Task<Status>(MetricsWriter&)> write_usage_metrics;
   std::function<Task<std::string>()> render_dashboard;
 };
 
@@ -51,6 +53,7 @@ class MonitoringServer final : private HttpHandler {
   Task<HttpResponse> handle_request(const HttpRequest& request, HttpExchange& exchange) override;
   HttpResponse handle_error(HttpError error, HttpExchange& exchange) override;
   Task<HttpResponse> serve_metrics();
+  Task<HttpResponse> serve_usage();
   Task<Status> check_readiness();
   std::optional<HttpResponse> refuse_viewer(const HttpRequest& request) const;
 

@@ -3,6 +3,7 @@
 // The content of the dashboard.
 
 #include "protocol/admin_protocol.h"
+#include "protocol/usage_protocol.h"
 #include "runtime/task.h"
 
 namespace dodeca {
@@ -28,6 +29,7 @@ struct ClusterOverview {
   std::vector<ClientLoad> client_history;  // Oldest first.
   std::vector<ClusterEvent> events;        // The latest ones, oldest first.
   std::vector<QueuedRequestStatus> queue;
+  std::optional<UsageReport> usage;
 };
 
 // For the leader.

@@ -58,8 +58,8 @@ S3Result<Principal> Authenticator::find_user(const AccessKey& key) {
   Result<std::shared_ptr<const Policy>> policy = get_identity_policy(principal.name, user->second);
   DODECA_RETURN_IF_ERROR(policy);
   principal.policy = std::move(*policy);
-  principal.requests_per_second = get_limit(user->second, kRequestRateLimit);
-  principal.bytes_per_second = get_limit(user->second, kByteRateLimit);
+  principal.requests_per_second = get_limit(user->second.limits, kRequestRateLimit);
+  principal.bytes_per_second = get_limit(user->second.limits, kByteRateLimit);
   return principal;
 }
 

@@ -21,18 +21,12 @@ RequestClass classify_request(const S3Request& request, int status, std::uint64_
   return RequestClass::kOther;
 }
 
-std::uint64_t get_body_bytes(const HttpRequest& request, const HttpResponse& response) {
-  if (request.method == "GET") return response.content_length;
-  if (request.content_length || !request.is_chunked) return request.content_length.value_or(0);
-  return parse_unsigned(request.find_header("x-amz-decoded-content-length").value_or(""))
-      .value_or(0);
-}
-
 }  // namespace
 
 void count_request(const S3Request& request, const HttpResponse& response, bool is_rate_limited,
                    Duration latency, TrafficMeter& meter) {
-  const std::uint64_t body_bytes = get_body_bytes(request.http, response);
+  const std::uint64_t body_bytes =
+      request.http.method == "GET" ? response.content_length : get_stated_body_size(request.http);
   constexpr int kTooManyRequests = 429;
   const int status = is_rate_limited ? kTooManyRequests : response.status;
   RequestStatistics& statistics =

@@ -107,6 +107,11 @@ S3Result<std::uint64_t> parse_count_parameter(const S3Request& request, std::str
   return make_argument_error(name, *text, "must be a non-negative integer");
 }
 
+std::uint64_t get_stated_body_size(const HttpRequest& request) {
+  const std::optional<std::string_view> text = request.find_header("x-amz-decoded-content-length");
+  return text ? parse_unsigned(*text).value_or(0) : request.content_length.value_or(0);
+}
+
 S3Result<Resource> parse_copy_source(const S3Request& request) {
   std::string_view text = request.find_header("x-amz-copy-source").value_or("");
   if (!consume_prefix(text, "/")) consume_prefix(text, "%2F");

@@ -59,6 +59,8 @@ S3Result<S3Request> parse_s3_request(const HttpRequest& http,
 // Returns the value of a non-negative integer parameter, or `default_value` if it is absent.
 S3Result<std::uint64_t> parse_count_parameter(const S3Request& request, std::string_view name,
                                               std::uint64_t default_value);
+// Returns the size of the decoded body, or 0 if the header does not state it.
+std::uint64_t get_stated_body_size(const HttpRequest& request);
 // Parses the x-amz-copy-source header.
 S3Result<Resource> parse_copy_source(const S3Request& request);
 

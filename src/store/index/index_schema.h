@@ -11,6 +11,7 @@
 namespace dodeca::store {
 
 enum class KeyPrefix : char {
+  kUsage = 'B',
   kHeader = 'C',
   kEntry = 'E',
   kGroup = 'G',
@@ -52,6 +53,10 @@ struct IndexHeader {
   std::uint64_t flush_count = 0;             // See flush_marker.h. Release 0.2.0 resets it to 0.
   // See QuarantineRechecker::suspend_quarantines. Release 0.2.0 clears it.
   std::vector<SuspendedQuarantine> suspended_quarantines;
+  // From format version 4, the kUsage rows cover all writes, or else the kEntry keys below the
+  // cursor.
+  bool is_usage_counted = false;
+  std::string usage_cursor;
 };
 
 struct SegmentEntry {

@@ -57,6 +57,9 @@ IndexTables::IndexTables(std::unique_ptr<Index> index, DiskId disk, const StoreO
 }
 
 void IndexTables::raise_format_version(FeatureVersion format) {
+  // An index without an entry has nothing to count.
+  if (format >= kFeatureVersion4 && max_entry_timestamp_us_ == 0)
+    index_header.is_usage_counted = true;
   if (format <= index_header.format_version) return;
   // The rows have not changed since version 2, and a rewrite doubles the index until its
   // compaction.
@@ -232,6 +235,7 @@ Status IndexTables::write_back() {
   DODECA_RETURN_IF_ERROR(failure_.get_status());
   index_header.max_entry_timestamp_us = max_entry_timestamp_us_;
   IndexBatch batch;
+  usage.collect_updates(batch);
   add_encoded_value(batch, NumericKey(KeyPrefix::kHeader), index_header);
   entries.collect_updates(batch);
   groups.collect_updates(batch);
@@ -243,7 +247,7 @@ Status IndexTables::write_back() {
   has_write_back_failed_ = !status;
   DODECA_RETURN_IF_ERROR(status);
   std::apply([](auto&... tables) { (tables.mark_clean(), ...); },
-             std::tie(entries, groups, object_keys, segments, summaries, id_sets));
+             std::tie(entries, groups, object_keys, segments, summaries, id_sets, usage));
   dirty_metadata_bytes_ = 0;
   return {};
 }

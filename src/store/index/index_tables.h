@@ -5,6 +5,7 @@
 #include "store/index/resident_table.h"
 #include "store/index/rocksdb_index.h"
 #include "store/index/summary_table.h"
+#include "store/index/usage_table.h"
 
 namespace dodeca::store {
 
@@ -89,6 +90,7 @@ class IndexTables {
   CachedTable<ObjectKeyEntry> object_keys;
   SummaryTable summaries;
   IdSetTable id_sets;
+  UsageTable usage{reader, index_header};
 
  private:
   std::size_t count_dirty_entries() const;

@@ -247,6 +247,7 @@ void LogApplier::insert_write(ShardStatus& shard, ObjectKeyEntry& key, const Wri
   });
   if (write.incomplete_blob_count > 0) set_incomplete(shard, record.id, true);
   update_summaries(shard, summarize_write(record), 1);
+  tables_.usage.add_record(shard.id, record);
   tables_.move_record(write.location, location);
   write.set_record(record);
 }
@@ -261,6 +262,7 @@ void LogApplier::advance_write(ShardStatus& shard, ObjectKeyEntry& key, WriteEnt
   update_summaries(shard, summarize_write(record), 1);
   if (write.state == WriteState::kStaged) {
     tables_.decrease_counter(key.staged_write_count, 1, "staged_write_count");
+    tables_.usage.add_record(shard.id, record);
   }
   register_version(shard, key, record);
   write.set_record(record);
@@ -276,6 +278,7 @@ void LogApplier::remove_write(ShardStatus& shard, WriteId id, RemovalOptions opt
   if (write->garbage_epoch)
     set_garbage(shard, KeyPrefix::kGarbageWrite, *write->garbage_epoch, id, false);
   update_summaries(shard, summarize_write(record), -1);
+  tables_.usage.remove_record(shard.id, record);
   set_part_write_present(tables_, group, record, false);
   ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
   if (record.version) {

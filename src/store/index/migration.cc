@@ -47,7 +47,49 @@ void rewrite_entry(IndexTables& tables, const MigratedEntry& entry) {
   }
 }
 
+Task<> pause_after_step(Runtime& runtime, IndexTables& tables, TimePoint start_time) {
+  co_await runtime.sleep_for(std::max(kPauseFactor * (runtime.get_time() - start_time), kMinPause));
+  while (tables.is_write_back_blocked()) co_await runtime.sleep_for(1s);
+}
+
+// The cursor and the rows change in one step, so no write is counted twice or missed.
+void count_next_entries(IndexTables& tables) {
+  IndexHeader& header = tables.index_header;
+  KeyRange range = make_table_range(KeyPrefix::kEntry);
+  range.first = std::max(range.first, header.usage_cursor);
+  std::vector<std::pair<ShardId, WriteRecord>> records;
+  std::size_t entry_count = 0;
+  std::string next_key;
+  tables.entries.scan_range(range, [&](std::string_view key, const IdEntry& entry) {
+    const GroupId group = parse_leading_group(key);
+    const ShardStatus* const shard = tables.find_shard(group);
+    // A shard that is created later has no entry below the cursor yet.
+    if (shard == nullptr || shard->id.slot >= kUsageSlotCount) {
+      next_key = make_id_range(KeyPrefix::kEntry, group, {}).end;
+      return false;
+    }
+    if (entry.write) records.emplace_back(shard->id, tables.decode_record(*entry.write));
+    if (++entry_count == kEntriesPerStep) next_key = get_next_key(key);
+    return next_key.empty();
+  });
+  if (!tables.reader.finish_reads()) return;
+  header.is_usage_counted = next_key.empty();
+  header.usage_cursor = std::move(next_key);
+  for (const auto& [shard, record] : records) tables.usage.add_record(shard, record);
+}
+
 }  // namespace
+
+Task<> count_existing_usage(Runtime& runtime, IndexTables& tables) {
+  while (!tables.index_header.is_usage_counted && !tables.reader.get_failure().has_failed()) {
+    const TimePoint start_time = runtime.get_time();
+    co_await tables.run_step([&] {
+      count_next_entries(tables);
+      return true;
+    });
+    co_await pause_after_step(runtime, tables, start_time);
+  }
+}
 
 Task<> migrate_index_rows(Runtime& runtime, IndexTables& tables) {
   IndexHeader& header = tables.index_header;
@@ -64,9 +106,7 @@ Task<> migrate_index_rows(Runtime& runtime, IndexTables& tables) {
     header.migration_cursor = header.is_migrated ? "" : get_next_key(entries.back().key);
     tables.limit_memory();
     if (header.is_migrated) break;
-    co_await runtime.sleep_for(
-        std::max(kPauseFactor * (runtime.get_time() - start_time), kMinPause));
-    while (tables.is_write_back_blocked()) co_await runtime.sleep_for(1s);
+    co_await pause_after_step(runtime, tables, start_time);
   }
   if (entry_count == 0) co_return;
   // After a failure, a restart repeats the last steps.

@@ -46,7 +46,7 @@ class MonitoringClient:
         assert response.status == 200
         return response.body.decode()
 
-    def fetch_metrics(self, name: str) -> dict[str, float]:
+    def fetch_metrics(self, name: str, path: str = "/metrics") -> dict[str, float]:
         """Returns the values by name and labels, such as 'dodeca_ready{role="node"}'."""
-        samples = re.findall(r"^([^#].*) (\S+)$", self.fetch_text(name), re.MULTILINE)
+        samples = re.findall(r"^([^#].*) (\S+)$", self.fetch_text(name, path), re.MULTILINE)
         return {series: float(value) for series, value in samples}

@@ -239,6 +239,30 @@ TEST_F(IndexMigrationTest, LaterVersionsRewriteNoRow) {
   EXPECT_EQ(check_listing(), live_records_.size());
 }
 
+TEST_F(IndexMigrationTest, UsageCountsEachRecordOnceAcrossWritesAndCrashes) {
+  ASSERT_TRUE(run_task(store->raise_format_version(kFeatureVersion4)));
+  const std::array groups = {store->list_shards().front().group};
+  int step_count = 0;
+  // Records enter and leave on both sides of the cursor.
+  for (; !store->sum_bucket_usage(groups); ++step_count) {
+    ASSERT_LT(step_count, 1000);
+    WriteRecord& record = live_records_[step_count * 97 % live_records_.size()];
+    ASSERT_TRUE(run_task(store->discard_record(store->list_shards().front(), record.id)));
+    record.id.random += 1;
+    record.blobs = {};
+    ASSERT_TRUE(put_write(record));
+    if (step_count % 4 == 0) ASSERT_TRUE(run_task(store->flush_index()));
+    if (step_count % 3 == 0) ASSERT_TRUE(restart_store());
+  }
+  EXPECT_GT(step_count, 3);
+  BucketUsage expected_usage;
+  const ShardId shard = store->list_shards().front();
+  for (const WriteSummary& write : store->list_writes(shard, {}, SIZE_MAX).value())
+    expected_usage += get_record_usage(store->find_write(shard, write.id).value()->record);
+  EXPECT_GE(expected_usage.object_count, live_records_.size());
+  EXPECT_TRUE(store->sum_bucket_usage(groups)->begin()->second == expected_usage);
+}
+
 TEST_F(IndexMigrationTest, ListingThenPassesNoDeletedKeyAndLooksNothingUp) {
   simulator.run_for(1min);
   const std::uint64_t get_count = disk.get_counters().index_get_count;

@@ -246,8 +246,23 @@ class StorePropertyTest : public testing::TestWithParam<int>, public SimulatedSt
       check_lists(id, shard);
       check_summaries(id, shard, {}, store->find_shard(id.group)->root_hash);
       check_blocks(id, shard);
+      check_usage(id, shard);
     }
     check_versions();
+  }
+  // The rounds go on while the store counts the records from before format version 4.
+  void check_usage(ShardId id, const ShardModel& shard) {
+    const Result<BucketUsages> usages = store->sum_bucket_usage({&id.group, 1});
+    if (has_error_code(usages, ErrorCode::kUnavailable)) return;
+    ASSERT_EQ(usages.has_value(),
+              id.slot < kUsageSlotCount && store->get_format_version() >= kFeatureVersion4);
+    if (!usages) return;
+    BucketUsages expected_usages;
+    for (const auto& [write_id, record] : shard.writes) {
+      if (const BucketUsage usage = get_record_usage(record); usage != BucketUsage())
+        expected_usages[record.key.bucket] += usage;
+    }
+    EXPECT_TRUE(*usages == expected_usages);
   }
   void check_lists(ShardId id, const ShardModel& shard) {
     const ShardStatus& status = *store->find_shard(id.group);

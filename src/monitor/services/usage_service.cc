@@ -1,0 +1,121 @@
+#include "monitor/services/usage_service.h"
+
+#include "map/availability.h"
+#include "map/identity_change.h"
+#include "protocol/identity_protocol.h"
+
+namespace dodeca {
+namespace {
+
+// A node answers from memory.
+constexpr Duration kNodeTimeout = 500ms;
+
+using Assignment = std::map<NodeId, std::vector<GroupId>>;
+
+// Prefers an owner without a backlog, and then one that is asked already, so that few are.
+std::optional<NodeId> select_owner(const ClusterMap& map, GroupId group,
+                                   const Assignment& assignment,
+                                   const std::set<NodeId>& failed_nodes) {
+  const SlotSet synced_slots = get_synced_slots(map, group);
+  const SlotSet full_slots = get_slots_on_full_disks(map, group);
+  std::optional<std::tuple<bool, bool, NodeId>> best;
+  for (SlotIndex slot = 0; slot < kUsageSlotCount; ++slot) {
+    const NodeId owner = map.get_slot({group, slot}).owner;
+    if ((!synced_slots.contains(slot) && !full_slots.contains(slot)) ||
+        failed_nodes.contains(owner))
+      continue;
+    const std::tuple candidate(synced_slots.contains(slot), assignment.contains(owner), owner);
+    best = std::max(candidate, best.value_or(candidate));
+  }
+  return best ? std::optional(std::get<NodeId>(*best)) : std::nullopt;
+}
+
+UsageReport make_report(const ClusterMap& map, BucketUsages usages) {
+  UsageReport report;
+  for (const auto& [name, identity] : map.identities) {
+    if (name.starts_with(kUserPrefix)) report.users[name.substr(kUserPrefix.size())] = {};
+  }
+  for (const auto& [name, bucket] : map.buckets) {
+    report.buckets[name] = usages[bucket.id];
+    if (!bucket.owner.empty()) report.users[bucket.owner] += usages[bucket.id];
+  }
+  return report;
+}
+
+}  // namespace
+
+Task<Result<BucketUsages>> UsageService::collect_usage() {
+  const ClusterMap& map = context_.map;
+  std::vector<GroupId> groups;
+  for (std::size_t index = 0; index < map.groups.size(); ++index) groups.push_back(GroupId(index));
+  BucketUsages sums;
+  std::set<NodeId> failed_nodes;
+  std::string cause = "its first owners are down or catching up";
+  while (!groups.empty()) {
+    Assignment assignment;
+    for (const GroupId group : std::exchange(groups, {})) {
+      const std::optional<NodeId> owner = select_owner(map, group, assignment, failed_nodes);
+      if (!owner)
+        co_return make_error(ErrorCode::kUnavailable, "the usage of group={} is unknown: {}",
+                             to_integer(group), cause);
+      assignment[*owner].push_back(group);
+    }
+    std::vector<std::pair<NodeId, Future<Result<BucketUsages>>>> calls;
+    for (const auto& [node, node_groups] : assignment)
+      calls.emplace_back(
+          node, rpc_client_.call(map.get_node(node).address, CountBucketUsageRequest{node_groups},
+                                 kNodeTimeout));
+    for (const auto& [node, call] : calls) {
+      const Result<BucketUsages> usages = co_await call;
+      if (usages) {
+        for (const auto& [bucket, usage] : *usages) sums[bucket] += usage;
+        continue;
+      }
+      failed_nodes.insert(node);
+      cause = fmt::format("node={}: {}", map.get_node(node).name, usages.error().message);
+      std::ranges::copy(assignment[node], std::back_inserter(groups));
+    }
+  }
+  co_return sums;
+}
+
+Task<Result<UsageReport>> UsageService::handle_request(GetBucketUsageRequest request) {
+  DODECA_CO_RETURN_IF_ERROR(check_identity_support(context_.map));
+  const Semaphore::Permit permit = co_await collection_mutex_.acquire();
+  if (report_time_ + kUsageInterval <= context_.get_time()) {
+    Result<BucketUsages> usages = co_await collect_usage();
+    report_ = std::move(usages).map(std::bind_front(make_report, std::cref(context_.map)));
+    report_time_ = context_.get_time();
+  }
+  if (!report_ || !request.bucket) co_return report_;
+  UsageReport report;
+  const auto bucket = context_.map.buckets.find(*request.bucket);
+  if (bucket == context_.map.buckets.end()) co_return report;
+  if (const auto entry = report_->buckets.find(bucket->first); entry != report_->buckets.end())
+    report.buckets.insert(*entry);
+  if (const auto entry = report_->users.find(bucket->second.owner); entry != report_->users.end())
+    report.users.insert(*entry);
+  co_return report;
+}
+
+Task<Status> UsageService::write_metrics(MetricsWriter& writer) {
+  if (!context_.check_leadership()) co_return {};
+  const Result<UsageReport> report = co_await handle_request({});
+  DODECA_CO_RETURN_IF_ERROR(report);
+  for (const auto& [name, usage] : report->buckets) {
+    writer.add_gauge("dodeca_bucket_objects", "Objects and noncurrent versions in a bucket.",
+                     usage.object_count, {{"bucket", name}});
+    writer.add_gauge("dodeca_bucket_size_bytes",
+                     "Bytes of those and of open uploads, without parity.", usage.size_bytes,
+                     {{"bucket", name}});
+  }
+  for (const auto& [name, usage] : report->users) {
+    writer.add_gauge("dodeca_user_objects", "Objects and noncurrent versions in a user's buckets.",
+                     usage.object_count, {{"user", name}});
+    writer.add_gauge("dodeca_user_size_bytes", "Bytes in a user's buckets, without parity.",
+                     usage.size_bytes, {{"user", name}});
+  }
+  co_return {};
+}
+
+}  // namespace dodeca
