@@ -7,7 +7,7 @@
 namespace dodeca::s3 {
 namespace {
 
-// A header with which a request for `base_action` also needs `action`.
+// A request for `base_action` also needs `action`, if it has the header or if none is named.
 struct ImpliedAction {
   std::string_view base_action;
   std::string_view header_name;
@@ -15,6 +15,10 @@ struct ImpliedAction {
 };
 
 constexpr auto kImpliedActions = std::to_array<ImpliedAction>({
+    // These reveal the ETag.
+    {"s3:GetObjectAttributes", "", kGetObjectAction},
+    {"s3:PutObject", "if-match", kGetObjectAction},
+    {"s3:DeleteObject", "if-match", kGetObjectAction},
     {"s3:PutObject", kAclHeader, {"s3:PutObjectAcl", AccessLevel::kModify}},
     {"s3:PutObject", kTaggingHeader, {"s3:PutObjectTagging", AccessLevel::kAppend}},
     {"s3:PutObject", "x-amz-object-lock-mode", {"s3:PutObjectRetention", AccessLevel::kAppend}},
@@ -34,6 +38,7 @@ constexpr auto kImpliedActions = std::to_array<ImpliedAction>({
 });
 
 bool has_effect(const S3Request& request, std::string_view header_name) {
+  if (header_name.empty()) return true;
   const std::string_view value = request.find_header(header_name).value_or("");
   if (header_name == kAclHeader) return !value.empty() && !is_private_acl(value);
   return !value.empty() &&
@@ -138,7 +143,9 @@ S3Status Authorizer::set_request_acl(std::string acl) {
 S3Status Authorizer::begin_object_access(const AccessRequest& access) {
   object_access_.emplace(access);
   const S3Result<Match> match = evaluate_access(access, {.is_unread = true});
-  is_object_undecided_ = match != Match::kYes;
+  is_object_undecided_ =
+      match != Match::kYes ||
+      std::ranges::count(kImpliedActions, access.action.name, &ImpliedAction::base_action) > 0;
   if (match.value_or(Match::kNo) != Match::kNo) return {};
   // A missing key is reported to whoever may list it.
   if (is_read_method(facts_.request.http.method) && may_report_absence(access)) return {};
@@ -180,13 +187,13 @@ S3Status Authorizer::authorize(const AccessRequest& access, ObjectFacts object) 
   const S3Result<Match> match = evaluate_access(access, object);
   DODECA_RETURN_IF_ERROR(match);
   if (*match != Match::kYes) return make_denial(access);
-  return authorize_implied_actions(access);
-}
-
-S3Status Authorizer::authorize_implied_actions(const AccessRequest& access) const {
   for (const auto& [base_action, header_name, action] : kImpliedActions) {
     if (base_action != access.action.name || !has_effect(facts_.request, header_name)) continue;
-    DODECA_RETURN_IF_ERROR(authorize({action, access.bucket, access.key}));
+    DODECA_RETURN_IF_ERROR(authorize({.action = action,
+                                      .bucket = access.bucket,
+                                      .key = access.key,
+                                      .version_id = access.version_id},
+                                     object));
   }
   return {};
 }

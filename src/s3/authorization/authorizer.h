@@ -32,7 +32,6 @@ class Authorizer {
 
  private:
   S3Status authorize(const AccessRequest& access, ObjectFacts object) const;
-  S3Status authorize_implied_actions(const AccessRequest& access) const;
   S3Status begin_object_access(const AccessRequest& access);
   S3Result<Match> evaluate_access(const AccessRequest& access, ObjectFacts object) const;
   S3Result<Match> evaluate_acls(const AccessRequest& access, ObjectFacts object) const;

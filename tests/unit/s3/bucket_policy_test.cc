@@ -88,13 +88,16 @@ TEST_F(BucketPolicyTest, OnlyWhoMayListAKeyLearnsThatItIsMissing) {
 }
 
 TEST_F(BucketPolicyTest, DenialCoversEveryWayToReadOrDelete) {
-  put_policy({make_statement("Deny", "s3:GetObject*", "bucket/private/*"),
+  put_policy({make_statement("Deny", "s3:GetObject", "bucket/private/*"),
+              make_statement("Deny", "s3:GetObjectVersion", "bucket/private/*"),
               make_statement("Deny", "s3:Delete*", "bucket/private/*")});
   const Request requests[] = {
       {"GET", "/bucket/private/a"},
       {"GET", "/bucket/privat%65/a?versionId=null"},
       {"PUT", "/bucket/b", {{"x-amz-copy-source", "/bucket/private%2Fa"}}},
       {"PUT", "/bucket/b?x-amz-copy-source=bucket%2Fprivate%2Fa%3FversionId%3Dnull"},
+      {"GET", "/bucket/private/a?attributes=", {{"x-amz-object-attributes", "ETag"}}},
+      {"PUT", "/bucket/private/a", {{"if-match", "guess"}}},
       {"DELETE", "/bucket/private/a"}};
   for (const Request& request : requests)
     EXPECT_EQ(send_request(request).status, 403) << request.target;
