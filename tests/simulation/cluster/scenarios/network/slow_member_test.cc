@@ -2,6 +2,7 @@
 
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "simulation/cluster/workloads/latency_load.h"
+#include "simulation/cluster/workloads/write_load.h"
 
 namespace dodeca {
 namespace {
@@ -143,6 +144,30 @@ INSTANTIATE_TEST_SUITE_P(Faults, SlowMemberTest,
                                                    "round trips take 600ms"},
                                          FaultCase{"Pauses", Fault::kPauses, "does not run for "}),
                          testing::PrintToStringParamName());
+
+class LateBarrierOwnerTest : public testing::Test, public SlowMemberFixture {};
+
+TEST_F(LateBarrierOwnerTest, GrantWaitsUntilOneOfTwoHasTheWritesThatBothMissed) {
+  cluster_.simulator.run_for(5s);  // A new leader delays a request, and the nodes would repair.
+  WriteLoad load(cluster_, 800);
+  const MachineList nodes = {&first_node_, &second_node_};
+  const auto partition = cluster_.add_partition({nodes, cluster_.get_gateways()});
+  load.start_open_loop(10ms);
+  cluster_.simulator.run_for(200ms);
+  ASSERT_TRUE(load.stop_load());
+  for (Machine* node : nodes) cluster_.reset_connections(*node);
+  cluster_.remove_partition(partition);
+  const std::uint64_t write_count = load.get_total().success_count;
+  ASSERT_GT(load.count_writes_below_quorum(write_count, "r12"), 0);
+  std::optional<std::uint64_t> count_at_grant;
+  cluster_.add_map_observer([&](const ClusterMap& previous, const ClusterMap& next) {
+    for (Machine* node : nodes) node->disk->get_options().sync_delay = next.barrier ? 2s : 0s;
+    if (previous.barrier && !next.barrier)
+      count_at_grant = load.count_writes_below_quorum(write_count, "r12");
+  });
+  EXPECT_FALSE(request_lease().refusal);
+  EXPECT_EQ(count_at_grant, 0);
+}
 
 class DistantMemberTest : public testing::Test, public SlowMemberFixture {
  protected:
