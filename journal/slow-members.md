@@ -20,6 +20,9 @@ All figures are measured in the simulator's virtual time, with one seed. A healt
 
 The two changes of the pacing were measured only together. Slow monitors never delayed clients: an announcement already goes to the fastest quorum.
 
+With real processes, we gave the leader and one node each fault for 30 s under a light load, once. Each time the leadership moved, the status named both members
+with the right symptom, a lease of another rack took 0.8 to 2.9 s, and none of about 5,000 requests failed.
+
 ## Who decides that a member is slow
 
 | Option | Verdict |
@@ -30,6 +33,18 @@ The two changes of the pacing were measured only together. Slow monitors never d
 
 A monitor measures its round trip to a majority, not to the leader. Otherwise every leader of monitors in three distant sites would look slow, and resign.
 A slow monitor campaigns late, so the leadership moves once. A directed transfer would save the election's second without a leader, which no client waits for.
+
+## Closed loops
+
+Writers that wait for their responses still stalled: with 20 of them and syncs of 3 s, no write ended for seconds at a time, and with 128 and a distant
+node, the rate fell from 3,040/s to between 335 and 2,944/s. They look like the saturating ingest for which the pacing exists. In a steady state, an owner with a high latency cannot
+be told from one with a low rate, because both obey Little's law. Only the start differs: a fault is a step in the latency.
+
+| Evidence that ends the pacing | Fault |
+|---|---|
+| Only the step | One stall of a node at half speed would leave it out for good, since its backlog never ends |
+| Only the leader's verdict | It takes up to 10 s, and a saturated disk has long syncs too |
+| **The step for 15 s, and then only together with the verdict** | Chosen. In five closed loops, the rate stayed within 14% of the healthy one, and no write took over 55 ms |
 
 ## The barrier
 
@@ -47,5 +62,5 @@ leased. The late owner may be one of those 10, so it must still send heartbeats.
 ## Limits
 
 - With two slow owners in a group and a third one leased, its writes need a slow owner: 0.25 to 9 s in these runs. The lease is safe, so it is granted with a warning.
-- Under a saturating closed loop, writers still slow down to an owner that completes a quarter of what its peers do ([M13](bug-M13-slower-nodes-miss-writes.md)).
+- Under a saturating closed loop, writers still slow down to an owner that has gradually fallen behind, and completes a quarter of what its peers do ([M13](bug-M13-slower-nodes-miss-writes.md)).
 - A lease with `--min-pieces 11` and one piece per rack needs the slow owner. With syncs of 3 s, it took 16 s.

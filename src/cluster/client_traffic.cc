@@ -28,12 +28,13 @@ Task<> TrafficMeter::send_reports(ClusterConnection& connection, std::string gat
   Runtime& runtime = connection.get_runtime();
   while (true) {
     reported_traffic_.add_traffic(unreported_traffic_);
-    std::ignore = co_await connection.call_leader(
+    const auto response = co_await connection.call_leader(
         ReportTrafficRequest{std::exchange(unreported_traffic_, {}), gateway_name,
                              get_release_version(),
                              connection.get_write_flow_control().list_slow_nodes(),
                              connection.get_secret_fingerprint()},
         runtime.get_time() + kTrafficReportInterval / 2);
+    if (response) connection.get_write_flow_control().confirm_slow_nodes(response->slow_nodes);
     // A fixed period puts the same number of reports in each of the leader's windows.
     const TimePoint now = runtime.get_time();
     co_await runtime.sleep_until(now + kTrafficReportInterval -

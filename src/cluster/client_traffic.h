@@ -46,7 +46,9 @@ inline constexpr Duration kTrafficReportInterval = 1s;
 // counted twice.
 struct ReportTrafficRequest {
   static constexpr MethodId kMethod = MethodId::kReportTraffic;
-  using Response = EmptyResponse;
+  struct Response {
+    std::vector<NodeId> slow_nodes;  // Whose MemberDelays are far above those of their peers.
+  };
 
   ClientTraffic traffic;
   std::string gateway_name;

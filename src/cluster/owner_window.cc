@@ -27,6 +27,12 @@ constexpr Duration kOpenLoopWaitTimeout = 1500ms;
 constexpr double kSteadySpeed = 0.85;
 // An observed owner with this pending cost is about to overflow.
 constexpr std::uint64_t kEarlyPacingCost = OwnerWindow::kMaxWindow * 3 / 2;
+// A backlog raises the latency gradually. A reply that takes this multiple of the one before, and
+// of a round, shows a fault instead.
+constexpr int kLatencyStepFactor = 8;
+constexpr Duration kMinStepLatency = 200ms;
+// The leader confirms a lasting fault within this time, also after an election.
+constexpr Duration kDelayConfirmationTimeout = 15s;
 // Pacing ends this long after the last sign that the owner is behind.
 constexpr Duration kPacingHoldTime = 5s;
 // Two aborts of the pacing within this time make the owner slow for this time, as does one
@@ -59,6 +65,7 @@ void OwnerWindow::record_reply(WriteCharge charge, std::optional<ErrorCode> erro
   if (is_rejected || latency > 2 * latencies.round + kLateReplyMargin) mark_behind(now);
   has_failed_ = error_code.has_value();
   if (!error_code) {
+    detect_delay(latency, now, latencies);
     sample_.max_gap = std::max(sample_.max_gap, now - std::exchange(progress_time_, now));
     sample_.completed_cost += charge.cost;
     unmatched_quorum_cost_ = 0;
@@ -67,6 +74,22 @@ void OwnerWindow::record_reply(WriteCharge charge, std::optional<ErrorCode> erro
     window_ = std::max(std::min(window_, get_pending_cost(charge.lane)) / 2, kMinWindow);
   }
   finish_due_sample(now, latencies);
+}
+
+void OwnerWindow::detect_delay(Duration latency, TimePoint now, const WriteLatencies& latencies) {
+  const Duration previous_latency = std::exchange(last_latency_, latency);
+  if (latency < kMinStepLatency) {
+    has_latency_step_ = false;
+  } else if (latencies.round > 0s && state_ != State::kPacing &&
+             latency / kLatencyStepFactor > std::max(previous_latency, latencies.round)) {
+    has_latency_step_ = true;
+    delayed_until_ = now + kDelayConfirmationTimeout;
+  }
+}
+
+// A disk that is merely saturated has long syncs too, but has had no step.
+void OwnerWindow::confirm_delay(TimePoint now) {
+  if (has_latency_step_) delayed_until_ = now + kDelayConfirmationTimeout;
 }
 
 void OwnerWindow::record_quorum(WriteCharge charge, Duration latency, TimePoint now,
@@ -167,8 +190,8 @@ bool OwnerWindow::needs_early_pacing() const {
 
 void OwnerWindow::finish_due_sample(TimePoint now, const WriteLatencies& latencies) {
   const Duration duration = now - sample_.start_time;
-  if (state_ == State::kKeepingUp ||
-      (duration < get_sample_duration(now, latencies) && !needs_early_pacing())) {
+  if (state_ == State::kKeepingUp || (duration < get_sample_duration(now, latencies) &&
+                                      (!needs_early_pacing() || is_delayed(now)))) {
     return;
   }
   // A stall of the quorums says nothing about this owner.
@@ -214,7 +237,7 @@ OwnerWindow::State OwnerWindow::select_next_state(TimePoint now, bool keeps_pace
   const std::uint64_t max_cost =
       relative_speed_ >= kSteadySpeed ? kEarlyPacingCost : tolerated_cost_;
   const bool has_steady_backlog = get_total_cost() < max_cost && !sample_.has_rejection;
-  return has_steady_backlog ? State::kObserved : State::kPacing;
+  return has_steady_backlog || is_delayed(now) ? State::kObserved : State::kPacing;
 }
 
 }  // namespace dodeca

@@ -53,6 +53,8 @@ class OwnerWindow {
   void record_wait(Duration duration, TimePoint now, const WriteLatencies& latencies);
   // Writes of `waiting_cost` in total wait for this owner, the oldest since `duration`.
   void record_wait_queue(std::uint64_t waiting_cost, Duration duration, TimePoint now);
+  // The leader has found the owner to be a slow member.
+  void confirm_delay(TimePoint now);
   // Covers the time between the grant of credit and the send.
   void reserve_credit(WriteCharge charge) { get_pending_cost(charge.lane) += charge.cost; }
   void release_credit(WriteCharge charge) { get_pending_cost(charge.lane) -= charge.cost; }
@@ -89,6 +91,9 @@ class OwnerWindow {
     return pending_costs_[static_cast<int>(lane)];
   }
   std::uint64_t get_total_cost() const { return pending_costs_[0] + pending_costs_[1]; }
+  // Whether its latency comes from a fault instead of a backlog, so that no wait would shorten it.
+  bool is_delayed(TimePoint now) const { return now < delayed_until_; }
+  void detect_delay(Duration latency, TimePoint now, const WriteLatencies& latencies);
   void mark_behind(TimePoint now);
   // Stops the waits for an owner that is still behind, after a wait timeout or two slow samples.
   void abort_pacing(TimePoint now);
@@ -119,6 +124,9 @@ class OwnerWindow {
   double max_unpaced_cost_ = 0;  // An upper bound of the writes that were in progress at once.
   TimePoint last_abort_time_ = TimePoint::min();
   TimePoint slow_until_ = TimePoint::min();
+  Duration last_latency_{};        // Of a successful reply.
+  bool has_latency_step_ = false;  // Since the last prompt reply.
+  TimePoint delayed_until_ = TimePoint::min();
   // Of the last series of omissions.
   TimePoint first_omission_time_;
   TimePoint last_omission_time_ = TimePoint::min();

@@ -78,6 +78,12 @@ std::vector<NodeId> WriteFlowControl::list_slow_nodes() const {
   return nodes;
 }
 
+void WriteFlowControl::confirm_slow_nodes(const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    if (to_integer(node) < windows_.size()) get_window(node).confirm_delay(runtime_.get_time());
+  }
+}
+
 OwnerWindow& WriteFlowControl::get_window(NodeId node) {
   DODECA_CHECK(node != kNoNode);
   if (to_integer(node) >= windows_.size()) windows_.resize(to_integer(node) + 1);

@@ -64,6 +64,8 @@ class WriteFlowControl {
     return get_window(node).get_stall_duration(runtime_.get_time());
   }
   std::vector<NodeId> list_slow_nodes() const;
+  // Reports the nodes that the leader has found to be slow members.
+  void confirm_slow_nodes(const std::vector<NodeId>& nodes);
   // The nodes that had no space for the last staged deletion that they have answered.
   std::set<NodeId>& get_nodes_refusing_deletions() { return nodes_refusing_deletions_; }
 

@@ -149,13 +149,20 @@ Task<Result<HeartbeatResponse>> Leader::handle_heartbeat(HeartbeatRequest reques
       verifier_.get_required_durable_epoch()};
 }
 
-Task<Result<EmptyResponse>> Leader::handle_traffic_report(ReportTrafficRequest request) {
+Task<Result<ReportTrafficRequest::Response>> Leader::handle_traffic_report(
+    ReportTrafficRequest request) {
   if (!update_leadership()) co_return Failure(context_.check_leadership().error());
   client_load_.add_report(request.traffic, request.gateway_name);
   detector_.record_slow_nodes(request.slow_nodes);
   gateways_.record_report({request.gateway_name, request.version, request.secret_fingerprint},
                           context_.get_time());
-  co_return EmptyResponse{};
+  if (context_.get_time() >= traffic_response_expiry_) {
+    traffic_response_expiry_ = context_.get_time() + kTrafficReportInterval;
+    traffic_response_ = {};
+    for (const auto& [name, symptom] : find_slow_nodes(context_))
+      traffic_response_.slow_nodes.push_back(*find_node_by_name(context_.map, name));
+  }
+  co_return traffic_response_;
 }
 
 Task<Result<ReportHealthRequest::Response>> Leader::handle_health_report(

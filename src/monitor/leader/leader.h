@@ -27,7 +27,7 @@ class Leader {
   void count_forwarded_heartbeat() { ++forwarded_heartbeat_count_; }
 
   Task<Result<HeartbeatResponse>> handle_heartbeat(HeartbeatRequest request);
-  Task<Result<EmptyResponse>> handle_traffic_report(ReportTrafficRequest request);
+  Task<Result<ReportTrafficRequest::Response>> handle_traffic_report(ReportTrafficRequest request);
   Task<Result<ReportHealthRequest::Response>> handle_health_report(ReportHealthRequest request);
   Task<Result<ReportReachabilityRequest::Response>> handle_reachability_report(
       ReportReachabilityRequest request);
@@ -74,6 +74,8 @@ class Leader {
   int heartbeat_count_ = 0;
   int forwarded_heartbeat_count_ = 0;
   TimePoint next_reachability_time_;
+  ReportTrafficRequest::Response traffic_response_;  // Shared by the reports of one interval.
+  TimePoint traffic_response_expiry_;
   TimePoint resignation_time_ = kNoDeadline;  // If this monitor stays slow.
   Notifier scheduling_requested_;
 };

@@ -145,6 +145,19 @@ INSTANTIATE_TEST_SUITE_P(Faults, SlowMemberTest,
                                          FaultCase{"Pauses", Fault::kPauses, "does not run for "}),
                          testing::PrintToStringParamName());
 
+// The run outlasts the time for which a gateway relies on its own observation.
+TEST(ClosedLoopTest, NodeWithSlowSyncsDoesNotPaceTheWriters) {
+  ScriptedCluster cluster(
+      {.network = {.latency = {2ms, 4ms}, .window_size = 64 << 20}, .disk_latency = {2ms, 4ms}});
+  WriteLoad load(cluster, 4 << 10);
+  load.start_closed_loop(20);
+  const Duration healthy_latency = load.measure_interval(2s).max_latency;
+  cluster.get_nodes()[6]->disk->get_options().sync_delay = 3s;
+  cluster.simulator.run_for(30s);
+  EXPECT_TRUE(load.stop_load());
+  EXPECT_LE(load.get_total().max_latency / 1ms, healthy_latency * 3 / 2ms);
+}
+
 class LateBarrierOwnerTest : public testing::Test, public SlowMemberFixture {};
 
 TEST_F(LateBarrierOwnerTest, GrantWaitsUntilOneOfTwoHasTheWritesThatBothMissed) {
