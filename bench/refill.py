@@ -14,7 +14,13 @@ from harness.benchmark import (
     start_benchmark_cluster,
 )
 from harness.cluster import JsonObject, LocalCluster
-from harness.disk_model import DiskCounters, read_disk_counters, use_disk_model
+from harness.disk_model import (
+    IDLE_SECONDS,
+    DiskCounters,
+    read_disk_counters,
+    use_disk_model,
+    wait_for_idle_disks,
+)
 from harness.load import (
     WORKLOAD_DIRECTORY,
     LoadOptions,
@@ -27,8 +33,6 @@ from harness.load import (
 MIB = 1 << 20
 SWAPPED_NODE = "r07n01"
 POLL_INTERVAL_SECONDS = 0.01
-# The demotion of the last blocks is over once the disks have been idle this long.
-IDLE_SECONDS = 1.5
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -46,13 +50,6 @@ def parse_arguments() -> argparse.Namespace:
 def list_nodes(cluster: LocalCluster, is_swapped: bool) -> list[JsonObject]:
     nodes = cluster.list_processes("node")
     return [node for node in nodes if (node["name"] == SWAPPED_NODE) == is_swapped]
-
-
-def wait_for_idle_disks(cluster: LocalCluster) -> None:
-    previous = None
-    while previous != (current := read_disk_counters(cluster.list_processes("node"))):
-        previous = current
-        time.sleep(IDLE_SECONDS)
 
 
 def count_received_bytes(node: JsonObject) -> int:

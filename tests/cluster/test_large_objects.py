@@ -54,7 +54,7 @@ def locate_object(cluster: ObservedCluster, key: str, bucket: str = BUCKET) -> J
 
 
 def count_stored_objects(cluster: ObservedCluster) -> float:
-    """Returns the bytes of all pieces, in units of those of CONTENT."""
+    """Returns the bytes of the pieces of each record, in units of those of CONTENT."""
     return round(float(cluster.query_json("audit")["verified_bytes"]) / 1.5 / len(CONTENT), 1)
 
 
@@ -107,6 +107,25 @@ def test_rename_moves_no_bytes_and_its_deletion_frees_them(start_cluster: Cluste
     verify_ranges(client, "copy", "target")
     client.delete_object(Bucket="target", Key="copy")
     wait_until(lambda: count_stored_objects(cluster) == 0, "the pieces are freed", 180)
+
+
+def test_restored_version_outlives_the_one_that_it_links(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster("--set=max_write_duration=10s")
+    client = cluster.create_objects().client
+    client.put_bucket_versioning(Bucket=BUCKET, VersioningConfiguration={"Status": "Enabled"})
+    key = {"Bucket": BUCKET, "Key": "video"}
+    original = key | {"VersionId": client.put_object(**key, Body=CONTENT)["VersionId"]}
+    restored, removed = (
+        key | {"VersionId": client.copy_object(**key, CopySource=original)["VersionId"]}
+        for _ in range(2))
+    assert len(locate_object(cluster, "video")["tails"]) == 1
+    client.put_object(**key, Body=b"newer")
+    client.put_object_tagging(**restored, Tagging={"TagSet": [{"Key": "a", "Value": "b"}]})
+    client.delete_object(**original)
+    client.delete_object(**removed)
+    wait_until(lambda: any("deleting a released" in cluster.read_log(node["name"])
+                           for node in cluster.list_processes("node")), "a tail is deleted", 180)
+    assert client.get_object(**restored)["Body"].read() == CONTENT
 
 
 def test_copy_with_another_checksum_computes_it(cluster: ObservedCluster) -> None:

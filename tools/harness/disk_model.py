@@ -4,13 +4,16 @@ import contextlib
 import os
 import struct
 import tempfile
+import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness.cluster import BUILD_DIRECTORY, JsonObject
+from harness.cluster import BUILD_DIRECTORY, JsonObject, LocalCluster
 
 COUNTER_DIRECTORY_VARIABLE = "DISK_MODEL_COUNTER_DIRECTORY"
+# The demotion of the last blocks is over once the disks have been idle this long.
+IDLE_SECONDS = 1.5
 
 
 @dataclass(frozen=True)
@@ -50,3 +53,10 @@ def read_disk_counters(nodes: Iterable[JsonObject]) -> DiskCounters:
     rows = [struct.unpack("3Q", (directory / str(node["pid"])).read_bytes()) for node in nodes]
     busy_nanoseconds, seek_count, byte_count = map(sum, zip(*rows))
     return DiskCounters(busy_nanoseconds / 1e9, seek_count, byte_count)
+
+
+def wait_for_idle_disks(cluster: LocalCluster) -> None:
+    previous = None
+    while previous != (current := read_disk_counters(cluster.list_processes("node"))):
+        previous = current
+        time.sleep(IDLE_SECONDS)

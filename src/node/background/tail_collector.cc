@@ -1,7 +1,9 @@
 #include "node/background/tail_collector.h"
 
 #include "cluster/anchor_check.h"
+#include "common/log.h"
 #include "common/rare_path.h"
+#include "map/key_description.h"
 #include "map/settings.h"
 #include "object/write/two_round_write.h"
 #include "protocol/tail_protocol.h"
@@ -82,6 +84,8 @@ Task<> TailCollector::collect_key(VersionSummary summary) {
     count_rare_path("owner deletes an expired pin");
   } else if (co_await check_anchor_released(node_.connection, *tail)) {
     count_rare_path("owner deletes a released tail");
+    log_info("deleting a released tail: key={:?} tail_index={} size={}",
+             describe_key(*node_.connection.get_map(), tail->head_key), *tail->index, summary.size);
   } else {
     co_return co_await runtime.sleep_for(kCheckInterval);
   }

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 
 #include "common/ids.h"
@@ -27,6 +28,18 @@ struct SchedulingAttributes {
   std::uint64_t period_ns;
 };
 
+std::atomic<bool> has_pinned_thread = false;
+
+// Returns the CPUs of the first caller.
+const cpu_set_t& get_unpinned_cpus() {
+  static const cpu_set_t kCpus = [] {
+    cpu_set_t cpus{};
+    sched_getaffinity(0, sizeof(cpus), &cpus);
+    return cpus;
+  }();
+  return kCpus;
+}
+
 }  // namespace
 
 void set_thread_priority(ThreadPriority priority) {
@@ -38,9 +51,15 @@ void set_thread_priority(ThreadPriority priority) {
 
 void pin_thread(std::optional<int> cpu) {
   if (!cpu) return;
+  get_unpinned_cpus();
   cpu_set_t cpus{};
   CPU_SET(*cpu, &cpus);
   sched_setaffinity(0, sizeof(cpus), &cpus);
+  has_pinned_thread = true;
+}
+
+void unpin_thread() {
+  if (has_pinned_thread) sched_setaffinity(0, sizeof(cpu_set_t), &get_unpinned_cpus());
 }
 
 }  // namespace dodeca

@@ -13,5 +13,7 @@ void set_thread_priority(ThreadPriority priority);
 
 // Keeps the calling thread on `cpu`. Has no effect if `cpu` is empty or not available.
 void pin_thread(std::optional<int> cpu);
+// Gives a thread that a pinned one has started all CPUs of the process again.
+void unpin_thread();
 
 }  // namespace dodeca

@@ -26,6 +26,7 @@ void WorkerPool::submit_job(Job job) {
 
 void WorkerPool::run_worker() {
   set_thread_priority(priority_);
+  unpin_thread();
   std::unique_lock lock(mutex_);
   while (true) {
     state_changed_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });

@@ -4,6 +4,7 @@
 
 #include "object/consensus/ballot_pacer.h"
 #include "object/consensus/version_derivation.h"
+#include "record/tag_revision.h"
 
 namespace dodeca {
 namespace {
@@ -47,6 +48,16 @@ KeyPaxos make_paxos(std::optional<WriteRecord> latest, Acceptance acceptance = {
 
 std::string get_error_message(const Result<bool>& result) {
   return has_error_code(result, ErrorCode::kUnavailable) ? result.error().message : "";
+}
+
+TEST(KeyPaxosTest, OnlyAReencodingMayGiveTheSameContentOtherBlobs) {
+  for (const auto& [kind, expected_progress] :
+       {std::pair(WriteKind::kReencoding, kPending), std::pair(WriteKind::kCopy, kVoid)}) {
+    const WriteRecord object = make_write(4);
+    WriteRecord write = make_write(5);
+    assign_derived_tag(*write.version, kind, object.version->tag, {0, write.id});
+    EXPECT_EQ(make_paxos(object, append_write({}, write)).find_progress(), expected_progress);
+  }
 }
 
 TEST(KeyPaxosTest, ClassifiesTheLastWrite) {

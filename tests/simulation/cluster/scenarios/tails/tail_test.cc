@@ -194,15 +194,17 @@ Task<> add_label(ObjectClient& client, WriteRecord base, std::string label, Dura
 
 TEST_F(TailTest, TagChangeAtAnyStepOfAReencodingTakesEffect) {
   ASSERT_TRUE(cluster_.put_object("source", 100));
-  TimePoint start_time = cluster_.simulator.get_time();
+  const TimePoint start_time = cluster_.simulator.get_time();
   ASSERT_TRUE(reencode_key(source_));
   const Duration duration = cluster_.simulator.get_time() - start_time;
   const Machine& gateway = *cluster_.get_gateways()[0];
-  for (int step = 0; step < 50; ++step) {
-    gateway.process->spawn(add_label(*gateway.client, get_record(source_), std::to_string(step),
-                                     duration * step / 40, *gateway.process));
-    std::ignore = reencode_key(source_);
+  for (int step = 0; step < 120; ++step) {
+    const WriteRecord base = get_record(source_);
+    gateway.process->spawn(add_label(*gateway.client, base, std::to_string(step),
+                                     duration * step / 100, *gateway.process));
+    const bool is_reencoded = reencode_key(source_).has_value();
     cluster_.simulator.run_for(2s);
+    if (is_reencoded) ASSERT_NE(get_record(source_).blobs, base.blobs) << step;
     ASSERT_EQ(get_record(source_).version->attributes.metadata["label"], std::to_string(step));
   }
   wait_for_collection();
