@@ -5,12 +5,13 @@ namespace dodeca {
 Commands make_all_commands() {
   Commands commands;
   for (const auto make_commands :
-       {make_status_commands, make_monitoring_commands, make_maintenance_commands,
-        make_rebalance_commands, make_secret_commands, make_node_setup_commands,
-        make_service_commands, make_gateway_commands, make_membership_commands, make_roll_commands,
-        make_recovery_commands, make_setting_commands, make_key_commands, make_user_commands,
-        make_bucket_commands, make_inspection_commands, make_cluster_commands, make_local_commands,
-        make_reference_commands}) {
+       {make_status_commands,     make_monitoring_commands, make_maintenance_commands,
+        make_rebalance_commands,  make_secret_commands,     make_node_setup_commands,
+        make_service_commands,    make_gateway_commands,    make_membership_commands,
+        make_roll_commands,       make_recovery_commands,   make_setting_commands,
+        make_key_commands,        make_user_commands,       make_bucket_commands,
+        make_inspection_commands, make_restore_commands,    make_cluster_commands,
+        make_local_commands,      make_reference_commands}) {
     std::ranges::move(make_commands(), std::back_inserter(commands));
   }
   return commands;

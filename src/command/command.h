@@ -41,6 +41,7 @@ Commands make_key_commands();
 Commands make_user_commands();
 Commands make_bucket_commands();
 Commands make_inspection_commands();
+Commands make_restore_commands();
 Commands make_cluster_commands();
 Commands make_secret_commands();
 Commands make_node_setup_commands();

@@ -57,6 +57,10 @@ constexpr SettingDefinition kDefinitions[] = {
      parse_duration_setting<&Settings::heartbeat_timeout, 1>},
     {"lease_grace_period", "15m", "Time after the end of a lease in which its node is not rebuilt.",
      parse_duration_setting<&Settings::lease_grace_period, 0>},
+    {"lifecycle_day_length", "1d",
+     "Length of a day in lifecycle rules. Only for test clusters: a shorter one deletes data "
+     "early.",
+     parse_duration_setting<&Settings::lifecycle_day_length, 1>},
     {"max_lease_duration", "7d", "Longest duration of one lease request or extension.",
      parse_duration_setting<&Settings::max_lease_duration, 1>},
     {"max_write_duration", "6h",

@@ -23,6 +23,7 @@ struct Settings {
   Duration scrub_period{};
   std::uint64_t scrub_bytes_per_second = 0;
   Duration client_latency_target{};
+  Duration lifecycle_day_length{};
   Duration reencode_delay{};
   std::uint64_t reencode_bytes_per_second = 0;
   // Reopens a group all of whose owners have rebuilt their indexes. Off, because deleted keys can

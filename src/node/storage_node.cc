@@ -10,6 +10,7 @@
 #include "node/feature_upgrade.h"
 #include "node/history_admission.h"
 #include "node/index_rebuild.h"
+#include "node/lifecycle/lifecycle_runner.h"
 #include "node/monitor_session.h"
 #include "node/node_metrics.h"
 #include "node/reconciliation/digest_exchange.h"
@@ -112,6 +113,7 @@ class StorageNodeImplementation : public StorageNode {
     stage_collector_.stop_collection();
     tail_collector_.stop_collection();
     reencoder_.stop_reencoding();
+    lifecycle_runner_.stop_passes();
     co_await session_.announce_stop();
     table_.close_table();
     table_.cancel_tasks();
@@ -187,6 +189,7 @@ class StorageNodeImplementation : public StorageNode {
   RecordService record_service_;
   TailCollector tail_collector_{service_context_};
   Reencoder reencoder_{connection_, *store_, table_};
+  LifecycleRunner lifecycle_runner_{connection_, *store_, table_};
   Scrubber scrubber_;
   WriteProber write_prober_;
   DelayMeter delay_meter_;

@@ -1,5 +1,6 @@
 #include "s3/gateway.h"
 
+#include "bucket/lifecycle.h"
 #include "cluster/map_confirmation.h"
 #include "http/http_server.h"
 #include "object/bucket_change.h"
@@ -85,7 +86,8 @@ class ClusterBackend final : public s3::Backend {
 
   Task<Status> set_bucket_configuration(SectionChange change, ChangeOrigin origin,
                                         const Requester* requester) override {
-    const bool is_revocation = s3::is_access_section(change.section_name);
+    const bool is_revocation = s3::is_access_section(change.section_name) ||
+                               change.section_name == LifecycleSection::kName;
     SetBucketConfiguration setting{std::move(change), std::move(origin), is_revocation};
     DODECA_CO_RETURN_IF_ERROR(co_await change_bucket(connection_, std::move(setting), requester));
     co_return {};

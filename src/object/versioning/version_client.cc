@@ -2,6 +2,7 @@
 
 #include "cluster/owner_round.h"
 #include "object/bucket_change.h"
+#include "object/consensus/commands/conditional_write.h"
 #include "object/consensus/version_derivation.h"
 #include "object/list/listing.h"
 #include "object/versioning/head_refresh.h"
@@ -70,9 +71,14 @@ class RemovalCommand final : public VersionCommand {
     Version removal = derive_replacing_version(proposer.paxos, proposer.record);
     removal.attributes.superseded_date = {};  // Owners merge only those of heads.
     // Until the head shows the removal, conditional writes can replace the null version. They all
-    // precede the removal.
-    if (*proposer.record.key.version_id == kNullVersionId)
+    // precede it, unless it has a condition, which may not hold for them.
+    if (*proposer.record.key.version_id == kNullVersionId && condition_) {
+      const Tag& base = proposer.paxos.get_latest_record()->version->tag;
+      assign_derived_tag(removal, WriteKind::kCopy, base,
+                         {get_last_revision_counter(base) + 1, proposer.record.id});
+    } else if (*proposer.record.key.version_id == kNullVersionId) {
       removal.tag.write_id = advance_id(removal.tag.write_id, kMaxSuccessorCount);
+    }
     proposer.append_own_entry(std::move(removal), /*has_stored_base=*/true);
     co_return Status{};
   }
@@ -188,6 +194,25 @@ Task<Status> VersionClient::revise_version(ObjectKey key, AttributeUpdate update
   }
   co_return make_error(ErrorCode::kUnavailable, "cannot revise the version: {}",
                        status.error().message);
+}
+
+Task<Status> VersionClient::restore_version(WriteRecord source, WriteCondition condition) {
+  ClusterConnection& connection = context_.connection;
+  // Otherwise the write could replace a null version.
+  const auto is_allowed = [&](const ObjectAttributes* attributes) {
+    const MapPointer map = connection.get_map();
+    const BucketVersioning* versioning = map->find_versioning(source.key.bucket);
+    return versioning != nullptr && versioning->is_enabled && condition(attributes);
+  };
+  const ObjectKey key = make_head_key(source.key);
+  if (!source.version || is_deleted(*source.version))
+    co_return co_await objects_.delete_object(key, is_allowed);
+  ObjectAttributes& attributes = source.version->attributes;
+  attributes.modification_time = connection.get_runtime().get_wall_time();
+  attributes.lock = {};
+  OrderedWrite write(context_, finisher_, key,
+                     std::make_unique<ConditionalWriteCommand>(is_allowed), nullptr);
+  co_return co_await write.commit_links(std::move(source.blobs), std::move(attributes));
 }
 
 Task<Result<WriteRecord>> VersionClient::read_version(ObjectKey key) {

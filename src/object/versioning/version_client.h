@@ -34,6 +34,10 @@ class VersionClient {
   // kNotFound if it does not exist, and kPermissionDenied if its retention would be weakened.
   Task<Status> revise_version(ObjectKey key, AttributeUpdate update,
                               VersionChangeOptions options = {});
+  // Adds a version with the content and the metadata of `source`, whose blobs it links, or a delete
+  // marker if that is one or has no version. Returns kConditionFailed unless `condition` holds for
+  // the present object and versioning is enabled.
+  Task<Status> restore_version(WriteRecord source, WriteCondition condition);
   // Returns the version `key`, which may be a delete marker, or kNotFound.
   Task<Result<WriteRecord>> read_version(ObjectKey key);
   // Whoever reports that a version is absent calls this first, because its removal may have failed

@@ -5,6 +5,7 @@
 #include "s3/operations/bucket_tagging/bucket_tagging_operations.h"
 #include "s3/operations/copy/copy_operations.h"
 #include "s3/operations/cors/cors_operations.h"
+#include "s3/operations/lifecycle/lifecycle_operations.h"
 #include "s3/operations/list/list_operations.h"
 #include "s3/operations/lock/lock_operations.h"
 #include "s3/operations/multipart/multipart_operations.h"
@@ -22,6 +23,7 @@ constexpr std::array kRouteFactories = {
     make_multipart_routes, make_copy_routes,       make_object_routes,
     make_cors_routes,      make_bucket_routes,     make_bucket_tagging_routes,
     make_list_routes,      make_versioning_routes, make_lock_routes,
+    make_lifecycle_routes,
 };
 
 // A route precedes those with fewer selectors. The frequent ones, for objects, come first.

@@ -1,4 +1,5 @@
 #include "s3/authorization/authorizer.h"
+#include "s3/operations/lifecycle/lifecycle_operations.h"
 #include "s3/operations/lock/lock_headers.h"
 #include "s3/operations/multipart/multipart_request.h"
 #include "s3/operations/object/object_operations.h"
@@ -95,6 +96,7 @@ S3Result<HttpResponse> describe_object(OperationContext& context, const WriteRec
 
   const std::uint64_t size = record.get_object_size();
   response.content_length = size;
+  add_expiration_header(context, attributes, size, response);
   response.add_header("Accept-Ranges", "bytes");
   const S3Result<std::optional<ByteRange>> range = selection.find_range(request, record);
   DODECA_RETURN_IF_ERROR(range);

@@ -1,5 +1,6 @@
 #include "s3/limits/rate_limiter.h"
 #include "s3/operations/form/form_upload.h"
+#include "s3/operations/lifecycle/lifecycle_operations.h"
 #include "s3/operations/lock/lock_headers.h"
 #include "s3/operations/multipart/multipart_operations.h"
 #include "s3/operations/multipart/multipart_request.h"
@@ -28,7 +29,8 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   DODECA_CO_RETURN_IF_ERROR(payload);
   context.requester.begin_upload(key);
   WriteConditions conditions(context);
-  const bool is_conditional = key.kind == KeyKind::kObject && !conditions.empty();
+  const bool is_object = key.kind == KeyKind::kObject;
+  const bool is_conditional = is_object && !conditions.empty();
   if (is_conditional) DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
   DODECA_CO_RETURN_IF_ERROR(
       co_await context.reserve_memory(get_upload_window_size(payload->get_max_size())));
@@ -39,10 +41,12 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   stripe_buffer.select_layout(*writer);
   if (const std::uint64_t stripe_size = stripe_buffer.get_stripe_size())
     payload->hash_in_background(context.runtime, stripe_size);
+  std::uint64_t size = 0;
   while (true) {
     S3Result<Buffer> bytes = co_await payload->read_next();
     DODECA_CO_RETURN_IF_ERROR(bytes);
     if (bytes->empty()) break;
+    size += bytes->size();
     if (context.pacer.is_active()) co_await context.pacer.pace_bytes(bytes->size());
     DODECA_CO_RETURN_IF_ERROR(co_await writer->append(std::move(*bytes)));
   }
@@ -59,6 +63,7 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   const Status status = co_await writer->commit(std::move(attributes));
   if (!status) co_return conditions.convert_error(status.error());
   add_written_version_header(*writer->get_version().extension, response);
+  if (is_object) add_expiration_header(context, writer->get_version().attributes, size, response);
   co_return response;
 }
 

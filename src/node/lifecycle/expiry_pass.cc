@@ -1,0 +1,250 @@
+#include "node/lifecycle/expiry_pass.h"
+
+#include "http/text.h"
+#include "object/multipart/multipart.h"
+#include "record/object_lock.h"
+#include "record/tag_revision.h"
+#include "runtime/work_scheduler.h"
+
+namespace dodeca {
+namespace {
+
+// These limit a node to 51,200 scanned keys and 50 deletions per second.
+constexpr std::size_t kScanPageSize = 256;
+constexpr Duration kPageInterval = 5ms;
+constexpr Duration kDeletionInterval = 20ms;
+
+struct ScanPage {
+  std::vector<ListEntry> entries;
+  std::optional<std::string> next_name;
+};
+
+TagMap parse_tags(const ObjectAttributes& attributes) {
+  TagMap tags;
+  const auto field = attributes.metadata.find(kTagSetField);
+  if (field == attributes.metadata.end()) return tags;
+  for (auto& [name, value] : parse_query(field->second).value_or(std::vector<QueryParameter>()))
+    tags[name] = value;
+  return tags;
+}
+
+// Returns the prefixes of the enabled rules that `is_selected` accepts, but none that another
+// covers.
+std::vector<std::string> list_scan_prefixes(const Lifecycle& lifecycle,
+                                            bool (*is_selected)(const LifecycleRule&)) {
+  std::set<std::string> sorted_prefixes;
+  for (const LifecycleRule& rule : lifecycle.rules) {
+    if (rule.is_enabled && is_selected(rule))
+      sorted_prefixes.insert(rule.filter.prefix.value_or(""));
+  }
+  std::vector<std::string> prefixes;
+  for (const std::string& prefix : sorted_prefixes) {
+    if (prefixes.empty() || !prefix.starts_with(prefixes.back())) prefixes.push_back(prefix);
+  }
+  return prefixes;
+}
+
+bool has_expired(const std::optional<Expiration>& expiration, WallTime now) {
+  return expiration && expiration->time <= now;
+}
+
+void sort_from_latest(std::vector<ListEntry>& versions) {
+  std::ranges::sort(versions, std::greater(), &ListEntry::history_id);
+}
+
+}  // namespace
+
+ExpiryPass::ExpiryPass(ClusterConnection& connection, Store& store, Scope scope)
+    : connection_(connection), store_(store), scope_(std::move(scope)) {}
+
+Task<Status> ExpiryPass::run_scans() {
+  co_await scan_index(
+      KeyKind::kObject, [](const LifecycleRule& rule) { return rule.expires_objects(); },
+      [this](ListEntry entry) { return expire_object(std::move(entry)); });
+  co_await scan_index(
+      KeyKind::kUpload, [](const LifecycleRule& rule) { return rule.upload_days.has_value(); },
+      [this](ListEntry entry) { return expire_upload(std::move(entry)); });
+  std::vector<ListEntry> history;
+  const auto add_version = [&](ListEntry entry) -> Task<> {
+    if (!history.empty() && get_object_name(KeyKind::kVersion, history.front().name) !=
+                                get_object_name(KeyKind::kVersion, entry.name))
+      co_await expire_versions(std::exchange(history, {}));
+    history.push_back(std::move(entry));
+  };
+  co_await scan_index(
+      KeyKind::kVersion,
+      [](const LifecycleRule& rule) { return rule.noncurrent_days || rule.expires_markers(); },
+      add_version);
+  if (!history.empty()) co_await expire_versions(std::move(history));
+  co_return last_failure_;
+}
+
+Task<> ExpiryPass::scan_index(KeyKind kind, bool (*is_selected)(const LifecycleRule&),
+                              EntryHandler handle_entry) {
+  for (const std::string& prefix : list_scan_prefixes(scope_.lifecycle, is_selected)) {
+    for (std::optional<std::string> name = prefix; name && scope_.is_current();) {
+      co_await runtime_.sleep_for(kPageInterval);
+      co_await runtime_.get_scheduler().wait_for_turn(WorkClass::kMaintenance,
+                                                      WorkScheduler::kSliceCost);
+      Result<ScanPage> page = co_await store_.run_lookups([&]() -> Result<ScanPage> {
+        ScanPage result;
+        std::size_t visit_count = 0;
+        const auto visit_name = [&](GroupId /*group*/, const std::string& index_name) {
+          if (!index_name.starts_with(prefix)) return false;
+          if (++visit_count > kScanPageSize) result.next_name = index_name;
+          return !result.next_name;
+        };
+        const auto visit_version = [&](GroupId group, VersionSummary&& version) {
+          if (!visit_name(group, version.index_name)) return false;
+          if (version.is_tombstone || !scope_.shards.contains(group)) return true;
+          const VersionId history_id = get_history_id(version.tag, *version.extension);
+          result.entries.push_back({std::move(version.index_name), false, version.size,
+                                    std::move(version.etag), version.modification_time,
+                                    std::move(version.extension), history_id});
+          return true;
+        };
+        DODECA_RETURN_IF_ERROR(
+            store_.scan_version_summaries(scope_.bucket, kind, *name, visit_version, visit_name));
+        return result;
+      });
+      if (!page) co_return record_outcome(Failure(page.error()));
+      for (ListEntry& entry : page->entries) co_await handle_entry(std::move(entry));
+      name = std::move(page->next_name);
+    }
+  }
+}
+
+Task<> ExpiryPass::expire_object(ListEntry entry) {
+  const ObjectKey key{scope_.bucket, entry.name};
+  const ExpirationFinder find_expiration = [&](const TagMap* tags) {
+    return evaluator_.find_object_expiration(
+        {entry.name, entry.size, entry.modification_time, tags});
+  };
+  if (!co_await is_candidate(key, find_expiration)) co_return;
+  const Result<WriteCondition> condition = co_await prepare_deletion(key, entry, find_expiration);
+  record_outcome(condition ? co_await objects_->delete_object(key, *condition)
+                           : Failure(condition.error()));
+}
+
+Task<> ExpiryPass::expire_upload(ListEntry entry) {
+  const ObjectKey key = parse_index_name(scope_.bucket, KeyKind::kUpload, entry.name);
+  const ExpirationFinder find_expiration = [&](const TagMap* tags) {
+    return evaluator_.find_upload_expiration({key.name, 0, entry.modification_time, tags});
+  };
+  if (!co_await is_candidate(key, find_expiration)) co_return;
+  // The attributes of an upload never change, so the checks of its preparation suffice.
+  const Result<WriteCondition> condition = co_await prepare_deletion(key, entry, find_expiration);
+  record_outcome(condition ? co_await abort_upload(*objects_, key) : Failure(condition.error()));
+}
+
+Task<> ExpiryPass::expire_versions(std::vector<ListEntry> versions) {
+  const ObjectKey key{scope_.bucket,
+                      std::string(get_object_name(KeyKind::kVersion, versions.front().name))};
+  const auto get_key = [&](const ListEntry& entry) {
+    return make_version_key(key, get_version_id(*entry.extension));
+  };
+  sort_from_latest(versions);
+  std::set<ObjectKey> candidates;
+  for (std::size_t index = 0; index < versions.size(); ++index) {
+    const ExpirationFinder find_expiration = make_version_finder(key.name, versions, index);
+    if (co_await is_candidate(get_key(versions[index]), find_expiration))
+      candidates.insert(get_key(versions[index]));
+  }
+  if (candidates.empty()) co_return;
+  // This node may lack the removal of a successor, or a version below a delete marker.
+  const Result<std::vector<ListEntry>> history = co_await list_history(key);
+  if (!history) co_return record_outcome(Failure(history.error()));
+  for (std::size_t index = 0; index < history->size(); ++index) {
+    const ListEntry& entry = (*history)[index];
+    if (!candidates.contains(get_key(entry))) continue;
+    const Result<WriteCondition> condition =
+        co_await prepare_deletion(key, entry, make_version_finder(key.name, *history, index));
+    if (!condition) {
+      record_outcome(Failure(condition.error()));
+      continue;
+    }
+    record_outcome(
+        (co_await versions_.remove_version(get_key(entry), *condition)).map([](const auto&) {}));
+  }
+}
+
+Task<Result<std::vector<ListEntry>>> ExpiryPass::list_history(ObjectKey key) {
+  std::vector<ListEntry> versions;
+  ListQuery query{.bucket = key.bucket,
+                  .prefix = key.name + '\0',
+                  .kind = KeyKind::kVersion,
+                  .group = get_group_of_key(*connection_.get_map(), key)};
+  for (bool is_truncated = true; is_truncated; query.start_after = versions.back().name) {
+    const Result<ListPage> page = co_await list_objects(connection_, *objects_, query);
+    DODECA_CO_RETURN_IF_ERROR(page);
+    if (page->entries.empty()) break;
+    versions.insert(versions.end(), page->entries.begin(), page->entries.end());
+    is_truncated = page->is_truncated;
+  }
+  sort_from_latest(versions);
+  co_return versions;
+}
+
+ExpiryPass::ExpirationFinder ExpiryPass::make_version_finder(std::string_view name,
+                                                             const std::vector<ListEntry>& versions,
+                                                             std::size_t index) const {
+  return [this, name, &versions, index](const TagMap* tags) -> std::optional<Expiration> {
+    const ListEntry& entry = versions[index];
+    const LifecycleSubject subject{name, entry.size, entry.modification_time, tags};
+    if (index > 0)
+      return evaluator_.find_noncurrent_expiration(subject, versions[index - 1].modification_time,
+                                                   index - 1);
+    if (versions.size() > 1 || !entry.extension->is_delete_marker) return std::nullopt;
+    return evaluator_.find_marker_expiration(subject);
+  };
+}
+
+Task<bool> ExpiryPass::is_candidate(ObjectKey key, const ExpirationFinder& find_expiration) {
+  const WallTime now = runtime_.get_wall_time();
+  if (!has_expired(find_expiration(nullptr), now)) co_return false;
+  co_await runtime_.get_scheduler().wait_for_turn(WorkClass::kMaintenance, 1);
+  const auto shard = scope_.shards.find(get_group_of_key(*connection_.get_map(), key));
+  if (shard == scope_.shards.end()) co_return false;
+  const auto write = co_await store_.fetch_highest_version(shard->second, key);
+  if (!write) record_outcome(Failure(write.error()));
+  if (!write || !*write) co_return false;
+  const ObjectAttributes& attributes = (*write)->record.version->attributes;
+  const TagMap tags = parse_tags(attributes);
+  co_return has_expired(find_expiration(&tags), now) &&
+      (key.kind != KeyKind::kVersion || check_lock_allows_removal(*attributes.lock, {now}));
+}
+
+Task<Result<WriteCondition>> ExpiryPass::prepare_deletion(ObjectKey key, const ListEntry& entry,
+                                                          ExpirationFinder find_expiration) {
+  co_await runtime_.sleep_for(std::max<Duration>(next_deletion_time_ - runtime_.get_time(), 0s));
+  next_deletion_time_ = runtime_.get_time() + kDeletionInterval;
+  const Result<WallTime> now = co_await versions_.read_cluster_time(std::move(key));
+  DODECA_CO_RETURN_IF_ERROR(now);
+  if (!scope_.is_current() || !has_expired(find_expiration(nullptr), runtime_.get_wall_time()))
+    co_return make_condition_error();
+  if (!has_expired(find_expiration(nullptr), *now))
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the clock of this node is ahead of the other owners");
+  co_return [this, &entry, find_expiration = std::move(find_expiration),
+             now = *now](const ObjectAttributes* attributes) {
+    if (attributes == nullptr || attributes->etag != entry.etag ||
+        attributes->modification_time != entry.modification_time)
+      return false;
+    const TagMap tags = parse_tags(*attributes);
+    return scope_.is_current() && has_expired(find_expiration(&tags), now);
+  };
+}
+
+// A deletion is refused if a client has changed, locked or deleted its object meanwhile.
+void ExpiryPass::record_outcome(const Status& status) {
+  if (status) {
+    ++deletion_count_;
+    return;
+  }
+  const ErrorCode code = status.error().code;
+  if (code != ErrorCode::kConditionFailed && code != ErrorCode::kPermissionDenied &&
+      code != ErrorCode::kNotFound)
+    last_failure_ = status;
+}
+
+}  // namespace dodeca
