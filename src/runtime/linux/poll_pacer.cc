@@ -14,12 +14,16 @@ constexpr int kHysteresisFactor = 4;
 constexpr Duration kIncreaseDelay = 50ms;
 constexpr Duration kDecreaseDelay = 500ms;
 constexpr Duration kIdleTimeout = 100ms;
+// This many requests amortize a wake-up. A longer interval would only throttle clients in a closed
+// loop.
+constexpr int kSufficientRequestCount = 48;
 
 }  // namespace
 
 void PollPacer::record_poll(std::uint64_t request_count, TimePoint now) {
   if (request_count == 0) return;
-  request_time_ = now;
+  const Duration gap = std::min(now - std::exchange(request_time_, now), kIdleTimeout);
+  mean_gap_ += (gap - mean_gap_) / kAveragedPollCount;
   mean_request_count_ +=
       (static_cast<double>(request_count) - mean_request_count_) / kAveragedPollCount;
 }
@@ -30,7 +34,8 @@ void PollPacer::update_interval(Duration cpu_delay, Duration run_time, TimePoint
     return;
   }
   // Waiting saves nothing if no further request arrives meanwhile, as with one sequential client.
-  const auto max_interval = kMaxInterval * (mean_request_count_ - 1) / 2;
+  const auto max_interval = std::min(kMaxInterval * (mean_request_count_ - 1) / 2,
+                                     kSufficientRequestCount * mean_gap_ / mean_request_count_);
   // A thread that runs for longer than it waits is a major user of its CPU, and batches by itself.
   const Duration excess = cpu_delay - std::max(run_time, kIdleCpuDelay);
   const Duration next_interval = std::max(2 * interval_, kMinInterval);

@@ -24,6 +24,7 @@ class PollPacer {
  private:
   Duration interval_{};
   double mean_request_count_ = 1;  // Of the polls that had any.
+  Duration mean_gap_{};            // Between those polls.
   TimePoint request_time_;
   TimePoint change_time_;
   TimePoint contention_time_;  // When the present interval was last justified.

@@ -40,6 +40,7 @@ TEST(PollPacerTest, DelaysPollsOnlyIfTheCpuIsSharedAndRequestsAccumulate) {
       {"slightly contended CPU", {90us, 80us, 8}, 3ms, 12ms},
       {"CPU of many nodes", kSharedCpuLoad, 12ms, 12ms},
       {"major user of its CPU", {200us, 1ms, 50}, 0ms, 0ms},
+      {"busy node on a shared CPU", {200us, 80us, 400}, 0ms, 0ms},
       {"one sequential client", {2ms, 80us, 1}, 0ms, 0ms},
   };
   for (const auto& [name, load, expected_interval, expected_interval_after_contention] : cases) {
