@@ -10,7 +10,7 @@
 namespace dodeca {
 namespace {
 
-constexpr Duration kMaxPassInterval = 1min;
+constexpr Duration kMaxPassInterval = 10min;
 // Limits the scan of a node to 1,280 records per second.
 constexpr std::size_t kScanPageSize = 64;
 constexpr Duration kPageInterval = 50ms;

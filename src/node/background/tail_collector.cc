@@ -12,6 +12,8 @@ namespace dodeca {
 namespace {
 
 constexpr Duration kPassInterval = 30s;
+// Spares the index of a node that has no tails.
+constexpr Duration kEmptyPassInterval = 5min;
 // Limits a node to 50 checks per second of tails that are in use.
 constexpr Duration kCheckInterval = 20ms;
 constexpr std::size_t kScanPageSize = 256;
@@ -40,7 +42,7 @@ Task<> TailCollector::run_collection() {
   ClusterConnection& connection = node_.connection;
   while (true) {
     co_await connection.get_runtime().sleep_for(
-        std::min(kPassInterval, get_pin_lifetime(connection)));
+        std::min(has_tails_ ? kPassInterval : kEmptyPassInterval, get_pin_lifetime(connection)));
     if (connection.get_map()->header.feature_version >= kFeatureVersion4) co_await run_pass();
   }
 }
@@ -48,6 +50,7 @@ Task<> TailCollector::run_collection() {
 Task<> TailCollector::run_pass() {
   std::vector<std::pair<GroupId, VersionSummary>> page;
   std::string first_name;
+  has_tails_ = false;
   do {
     const Status status = co_await node_.store.run_lookups([&] {
       page.clear();
@@ -66,6 +69,7 @@ Task<> TailCollector::run_pass() {
     if (!status) co_return;
     for (auto& [group, summary] : page) {
       first_name = summary.index_name + '\0';
+      has_tails_ |= !summary.is_tombstone;
       if (!summary.is_tombstone && node_.table.is_owner({group, 0}))
         co_await collect_key(std::move(summary));
     }

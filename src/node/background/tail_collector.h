@@ -18,6 +18,7 @@ class TailCollector {
   Task<> collect_key(VersionSummary summary);
 
   const ServiceContext& node_;
+  bool has_tails_ = false;  // In the last pass.
   TaskScope handlers_;
   TaskScope collection_task_;
 };

@@ -133,10 +133,14 @@ Task<Status> RowFetch::fetch_from_holder(const GroupRoute& route, HolderIndex ho
 Task<Status> RowFetch::run_round(const GroupRoute& route, bool asks_all_holders,
                                  TimePoint deadline) {
   ClusterConnection& connection = context_.connection;
+  // A source of a run takes as long as its owner would. A copy ignores the latencies of the steps
+  // that the page caches serve.
+  HedgePolicy source_policy = context_.run_policy;
+  HedgePolicy& batch_policy = avoided_slots_.empty() ? context_.batch_policy : source_policy;
   RoundOptions options{
       .accepted_slots = get_complete_slots(),
       .includes_previous_holders = true,
-      .hedge_policy = asks_all_holders ? &context_.first_round_policy : &context_.batch_policy,
+      .hedge_policy = asks_all_holders ? &context_.first_round_policy : &batch_policy,
       .retry_deadline = deadline};
   const SlotSet responsive_slots = get_responsive_slots(connection, route, kStalledDuration);
   const SlotSet direct_slots = get_missing_required_slots();
@@ -169,7 +173,7 @@ Task<Status> RowFetch::run_round(const GroupRoute& route, bool asks_all_holders,
     add_blocks(route, holder, response.blocks);
     return get_complete_slots().contains(slot) ? ReplyOutcome::kAccepted : ReplyOutcome::kExhausted;
   };
-  return run_owner_round(connection, route, std::move(options), send, handle);
+  co_return co_await run_owner_round(connection, route, std::move(options), send, handle);
 }
 
 Result<BufferChain> RowFetch::decode_extent() {
