@@ -5,6 +5,7 @@
 #include "node/disk_ownership.h"
 #include "node/history_admission.h"
 #include "node/repair/lost_objects.h"
+#include "runtime/work_scheduler.h"
 
 namespace dodeca {
 namespace {
@@ -82,6 +83,8 @@ void MonitorSession::handle_map_change(const MapChange& change) {
     log_info("registered as node_id={} at epoch={}", to_integer(*id), map->epoch);
     is_registered_ = true;
   }
+  // A leased node counts toward no write, and reads prefer the other owners.
+  runtime_.get_scheduler().set_out_of_service(map->get_node(*id).lease.has_value());
   settings_ = parse_settings(map->header);
   apply_settings_(settings_);
   const RoleUpdate update = table_.update_roles(*id, change);

@@ -31,7 +31,7 @@ Duration WorkScheduler::get_pause() const {
     return {};
   }
   return std::clamp<Duration>(kPauseGain * (runtime_.get_cpu_delay() - kIdleCpuDelay), 0ns,
-                              kMaxPause);
+                              is_out_of_service_ ? kMaxPauseOutOfService : kMaxPause);
 }
 
 WorkScheduler::ClassQueue* WorkScheduler::find_next_queue() {

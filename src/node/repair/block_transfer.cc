@@ -107,7 +107,7 @@ Task<> BlockTransfer::start_batch() {
     batch.blocks.work_class =
         *cause == RepairCause::kMoveCopy ? WorkClass::kMove : WorkClass::kRepair;
     Result<Semaphore::Permit> result =
-        co_await context_.budget.acquire_batch(*cause, is_barrier_owner, batch.blocks, deadline_);
+        co_await context_.budget.acquire_batch(*cause, batch.blocks, deadline_);
     if (!result) {
       for (TransferItem* item : batch.items) item->status = Failure(result.error());
       co_return;

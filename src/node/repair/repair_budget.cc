@@ -16,9 +16,9 @@ constexpr std::size_t kMaxQueuedWriteBytes = 12 << 20;
 constexpr std::uint64_t kMaxBatchBytes = kMaxRowsPerFetch * kMaxBlockSize;
 // What a range counts toward kMaxBufferedBytes besides its blocks.
 constexpr std::uint64_t kRangeOverheadBytes = 12 << 10;
-// A node that lacks CPU time completes few round trips within barrier_timeout, so each must carry
-// about 1,000 small pieces instead of 160.
-constexpr std::uint64_t kBarrierRangeOverheadBytes = kRangeOverheadBytes / 8;
+// Leases wait for a catch-up, and a node that lacks CPU time completes few round trips. So each
+// must carry about 1,000 small pieces instead of 160.
+constexpr std::uint64_t kCatchUpRangeOverheadBytes = kRangeOverheadBytes / 8;
 
 }  // namespace
 
@@ -53,7 +53,6 @@ Semaphore& RepairBudget::get_page_semaphore(RepairCause cause, bool is_awaited_b
 }
 
 Task<Result<Semaphore::Permit>> RepairBudget::acquire_batch(RepairCause cause,
-                                                            bool is_awaited_by_barrier,
                                                             const BlockBatch& batch,
                                                             TimePoint deadline) {
   const std::uint64_t byte_count = batch.count_bytes();
@@ -64,9 +63,9 @@ Task<Result<Semaphore::Permit>> RepairBudget::acquire_batch(RepairCause cause,
   }
   // The slot is unavailable until the remainder has arrived, so it is charged without waiting.
   if (cause == RepairCause::kMoveRemainder) move_limiter_.charge_bytes(byte_count);
-  const std::uint64_t cost =
-      byte_count + batch.ranges.size() *
-                       (is_awaited_by_barrier ? kBarrierRangeOverheadBytes : kRangeOverheadBytes);
+  const std::uint64_t cost = byte_count + batch.ranges.size() * (cause == RepairCause::kCatchUp
+                                                                     ? kCatchUpRangeOverheadBytes
+                                                                     : kRangeOverheadBytes);
   if (cause == RepairCause::kMoveCopy) co_return co_await buffered_copy_bytes_.acquire(cost);
   co_return co_await (is_long_batch(batch) ? long_batch_bytes_.acquire(cost)
                                            : buffered_bytes_.acquire(cost * kDataSlotCount));

@@ -20,8 +20,8 @@ class RepairBudget {
   Semaphore& get_page_semaphore(RepairCause cause, bool is_awaited_by_barrier);
   // Waits for the bandwidth and the memory of a batch. The permit holds the memory. Returns
   // kTimeout if the bandwidth is not available before `deadline`.
-  Task<Result<Semaphore::Permit>> acquire_batch(RepairCause cause, bool is_awaited_by_barrier,
-                                                const BlockBatch& batch, TimePoint deadline);
+  Task<Result<Semaphore::Permit>> acquire_batch(RepairCause cause, const BlockBatch& batch,
+                                                TimePoint deadline);
   // Waits for the memory of the sources' blocks, which the permit of a long batch omits.
   Task<Semaphore::Permit> acquire_decoding(const BlockBatch& batch);
   // Waits until the store's queue of background mutations has room for `byte_count`.

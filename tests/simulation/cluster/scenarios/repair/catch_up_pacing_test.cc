@@ -101,6 +101,14 @@ TEST_F(CatchUpPacingTest, PacedCatchUpFinishesUnderLoad) {
   EXPECT_TRUE(wait_for_catch_up(3s));
 }
 
+TEST_F(CatchUpPacingTest, LeasedNodeIsPacedLess) {
+  const RequestMaintenanceRequest request{{.nodes = {node_->name}}, 10min};
+  ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
+  start_catch_up(kSaturatedCpuDelay);
+  EXPECT_FALSE(wait_for_catch_up(kUnpacedTimeout / 2));
+  EXPECT_TRUE(wait_for_catch_up(kUnpacedTimeout));
+}
+
 TEST_F(CatchUpPacingTest, CatchUpOnACongestedDiskFinishesAndFailsNoClient) {
   node_->disk->get_options().latency = {3ms, 4ms};
   start_catch_up(kIdleCpuDelay);
