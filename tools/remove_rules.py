@@ -141,7 +141,7 @@ REMOVALS = {
         "*WriteDuringAValidation*",
     ),
     "copy-cursors": Removal(
-        CACHED_READ, "std::move(cursors)", "feeds_.list_cursors()", "*WriteDuringAValidation*"
+        CACHED_READ, "std::move(cursors)", "feeds_.list_cursors()", "*ValidationOfACopy*"
     ),
     "date-of-predecessor": Removal(
         DATES,

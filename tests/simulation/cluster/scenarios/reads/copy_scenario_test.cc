@@ -82,6 +82,23 @@ TEST_F(CopyScenarioTest, MarkOfAHigherVersionDoesNotVouchForTheCopy) {
   EXPECT_FALSE(read_once());
 }
 
+// The owners reply before the write, and the reader gets their replies after its announcement.
+TEST_F(CopyScenarioTest, WriteDuringTheValidationOfACopyFollowsItsMark) {
+  ASSERT_TRUE(run_operation(kPut, writer_));
+  ASSERT_FALSE(read_once());  // The home gets this version without a mark.
+  run_for(100ms);
+  const auto partition =
+      cluster_.add_partition({{&reader_}, list_other_owners(), Partition::Direction::kInbound});
+  read_concurrently(0, 250ms);
+  cluster_.workload.start_operation({kPut, &writer_, 0, 100});
+  run_for(100ms);
+  read_concurrently(kOtherKey, 50ms);  // Its round receives the announcement.
+  cluster_.remove_partition(partition);
+  wait_for_operations();
+  run_for(100ms);
+  EXPECT_FALSE(read_once());
+}
+
 // The higher write is announced before the cursors of the lower one's commit, and commits later.
 TEST_F(CopyScenarioTest, CommitBesideAStagedWriteMakesNoMark) {
   ASSERT_TRUE(run_operation(kPut, copying_writer_));
