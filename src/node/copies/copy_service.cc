@@ -11,6 +11,10 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kRequestTimeout = 5s;
 // Covers the marks that arrive before the first poll.
 constexpr std::uint32_t kInitialBacklogCount = 8192;
+// In announcements per second, from one monitor to all homes. Above it they pause, so their feeds
+// have gaps, and the owners validate each copy whose mark is too old for the gateways.
+constexpr double kMaxFeedRate = 6e6;
+constexpr Duration kFeedPause = 30s;
 constexpr std::size_t kBytesPerMissedKey = 16 << 10;
 
 }  // namespace
@@ -111,12 +115,23 @@ Task<> CopyService::follow_feeds() {
 }
 
 Task<> CopyService::poll_monitor(MonitorInfo monitor) {
+  Runtime& runtime = node_.connection.get_runtime();
   const PollFeedRequest request{.cursor = table_.get_feed_end(monitor.id),
                                 .initial_backlog_count = kInitialBacklogCount};
   const Result<PollFeedResponse> response =
       co_await node_.connection.get_rpc_client().call(monitor.address, request, kRequestTimeout);
+  if (response && response->monitor == monitor.id) {
+    table_.record_poll(*response);
+    const TimePoint now = runtime.get_time();
+    const TimePoint previous_time = std::exchange(response_times_[monitor.id], now);
+    const auto total_count =
+        static_cast<double>(response->key_hashes.size() * node_.connection.get_map()->nodes.size());
+    if (response->cursor.process_id == request.cursor.process_id &&
+        total_count > kMaxFeedRate * convert_to_float_seconds(now - previous_time)) {
+      co_await runtime.sleep_for(kFeedPause);
+    }
+  }
   polled_monitors_.erase(monitor.id);
-  if (response && response->monitor == monitor.id) table_.record_poll(*response);
 }
 
 void CopyService::write_metrics(MetricsWriter& writer) const {

@@ -30,7 +30,8 @@ class CopyService {
   std::optional<CopyStore> store_;
   std::vector<KeyHash> missed_keys_;
   bool is_following_ = false;
-  std::set<MonitorId> polled_monitors_;  // Those with a pending poll.
+  std::set<MonitorId> polled_monitors_;  // Those with a pending poll or a pause.
+  std::map<MonitorId, TimePoint> response_times_;
   TaskScope tasks_;
 };
 
