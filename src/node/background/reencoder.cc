@@ -1,5 +1,6 @@
 #include "node/background/reencoder.h"
 
+#include "cluster/setting_timer.h"
 #include "common/log.h"
 #include "map/availability.h"
 #include "map/key_description.h"
@@ -25,17 +26,10 @@ Reencoder::Reencoder(ClusterConnection& connection, Store& store, ShardTable& ta
 }
 
 Task<> Reencoder::run_passes() {
-  Runtime& runtime = connection_.get_runtime();
-  const auto get_interval = [this] {
-    return std::min(parse_settings(connection_.get_map()->header).reencode_delay, kMaxPassInterval);
-  };
   while (true) {
-    // A change of the setting takes effect at once.
-    for (const TimePoint start_time = runtime.get_time();
-         runtime.get_time() < start_time + get_interval();) {
-      co_await connection_.get_map_history().wait_for_epoch(connection_.get_map()->epoch + 1,
-                                                            start_time + get_interval());
-    }
+    co_await sleep_for_setting(connection_, [](const Settings& settings) {
+      return std::min(settings.reencode_delay, kMaxPassInterval);
+    });
     std::erase_if(cursors_,
                   [this](const auto& entry) { return !table_.is_owner({entry.first, 0}); });
     for (const ShardId shard : store_.list_shards()) {

@@ -1,6 +1,7 @@
 #include "node/background/tail_collector.h"
 
 #include "cluster/anchor_check.h"
+#include "cluster/setting_timer.h"
 #include "common/log.h"
 #include "common/rare_path.h"
 #include "map/key_description.h"
@@ -17,11 +18,6 @@ constexpr Duration kEmptyPassInterval = 5min;
 // Limits a node to 50 checks per second of tails that are in use.
 constexpr Duration kCheckInterval = 20ms;
 constexpr std::size_t kScanPageSize = 256;
-
-// The deletion of a pin fails at worst the write of its head, so this may trust the clocks.
-Duration get_pin_lifetime(const ClusterConnection& connection) {
-  return parse_settings(connection.get_map()->header).max_write_duration;
-}
 
 }  // namespace
 
@@ -41,8 +37,9 @@ TailCollector::TailCollector(const ServiceContext& node) : node_(node) {
 Task<> TailCollector::run_collection() {
   ClusterConnection& connection = node_.connection;
   while (true) {
-    co_await connection.get_runtime().sleep_for(
-        std::min(has_tails_ ? kPassInterval : kEmptyPassInterval, get_pin_lifetime(connection)));
+    co_await sleep_for_setting(connection, [this](const Settings& settings) {
+      return std::min(has_tails_ ? kPassInterval : kEmptyPassInterval, settings.max_write_duration);
+    });
     if (connection.get_map()->header.feature_version >= kFeatureVersion4) co_await run_pass();
   }
 }
@@ -84,7 +81,8 @@ Task<> TailCollector::collect_key(VersionSummary summary) {
   if (!tail) co_return;
   if (!tail->index) {
     const Duration age = std::chrono::abs(runtime.get_wall_time() - summary.modification_time);
-    if (age < get_pin_lifetime(node_.connection)) co_return;
+    // The deletion fails at worst the write of the head, so this may trust the clocks.
+    if (age < parse_settings(node_.connection.get_map()->header).max_write_duration) co_return;
     count_rare_path("owner deletes an expired pin");
   } else if (co_await check_anchor_released(node_.connection, *tail)) {
     count_rare_path("owner deletes a released tail");

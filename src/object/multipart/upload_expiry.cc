@@ -1,5 +1,6 @@
 #include "object/multipart/upload_expiry.h"
 
+#include "cluster/setting_timer.h"
 #include "common/log.h"
 #include "map/settings.h"
 #include "object/list/listing.h"
@@ -45,17 +46,10 @@ Task<Status> sweep_bucket(ClusterConnection& connection, ObjectClient& client, B
 
 // Waits for a random interval, which follows changes of the setting.
 Task<> wait_for_next_sweep(ClusterConnection& connection) {
-  Runtime& runtime = connection.get_runtime();
-  const TimePoint start_time = runtime.get_time();
-  const std::int64_t percentage = 50 + runtime.generate_random() % 51;
-  while (true) {
-    const Duration timeout = parse_settings(connection.get_map()->header).abandoned_upload_timeout;
-    const TimePoint end_time =
-        start_time + std::min(timeout / 4, kMaxSweepInterval) * percentage / 100;
-    if (runtime.get_time() >= end_time) co_return;
-    const Epoch next_epoch = connection.get_map()->epoch + 1;
-    co_await connection.get_map_history().wait_for_epoch(next_epoch, end_time);
-  }
+  const std::int64_t percentage = 50 + connection.get_runtime().generate_random() % 51;
+  return sleep_for_setting(connection, [percentage](const Settings& settings) {
+    return std::min(settings.abandoned_upload_timeout / 4, kMaxSweepInterval) * percentage / 100;
+  });
 }
 
 // Returns the highest epoch that is known to be abandoned_upload_timeout old, or 0.
