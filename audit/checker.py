@@ -8,12 +8,14 @@ from audit.check_availability import check_progress, check_refusals
 from audit.check_data import DataChecker
 from audit.check_leases import RebuildChecker, check_decisions, check_granted_leases
 from audit.check_map import check_map_history, check_rebalance
+from audit.check_versions import check_versions
 from audit.commands import is_rebalance_idle
 from audit.record import Record
 from audit.report import Report
 from audit.timeline import Timeline
 
-ALWAYS_REQUIRED_CHECKS = ("exact_content", "read_within_budget", "write_within_budget")
+ALWAYS_REQUIRED_CHECKS = ("exact_content", "read_within_budget", "write_within_budget",
+                          "version_content", "locked_version")
 
 
 def check_completion(record: Record, timeline: Timeline, report: Report) -> None:
@@ -67,6 +69,7 @@ def check_record(record: Record, required_checks: Iterable[str] = ()) -> Report:
                            for outcome, read_count in sorted(count_cache_reads(record).items())})
     refused_ids = check_refusals(record.requests, timeline, report)
     DataChecker(record.requests, refused_ids, report).check_requests()
+    check_versions(record, report)
     check_progress(record.requests, timeline, report)
     check_decisions(record, timeline, report)
     check_granted_leases(record, timeline, report)

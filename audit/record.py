@@ -38,6 +38,7 @@ class Request:
     start_after: str = ""
     truncated: bool = False
     entries: list[tuple[str, str, int]] = field(default_factory=list)  # Key, ETag and size.
+    version_id: str = ""  # That the request selects, or else that its response names.
 
     def is_successful(self) -> bool:
         return 200 <= self.status < 300 and not self.error
@@ -52,6 +53,13 @@ class Request:
     def describe(self) -> str:
         return (f"{self.operation} key={self.key} gateway={self.gateway} status={self.status} "
                 f"error={self.error!r} time=[{self.start:.3f}, {self.end:.3f}]")
+
+
+@dataclass
+class VersionRequest(Request):
+    """A request to the versioned bucket. The `entries` of a listing have ids in place of ETags."""
+
+    is_locking: bool = False  # It asks for a retention in compliance mode.
 
 
 @dataclass
@@ -110,6 +118,7 @@ class CacheSample:
 @dataclass
 class Record:
     requests: list[Request] = field(default_factory=list)
+    version_requests: list[VersionRequest] = field(default_factory=list)
     commands: list[Command] = field(default_factory=list)
     fault_events: list[FaultEvent] = field(default_factory=list)
     milestones: list[Milestone] = field(default_factory=list)
@@ -140,6 +149,7 @@ def load_record(directory: Path) -> Record:
     record = Record()
     destinations: dict[str, tuple[Any, list[Any]]] = {
         "Request": (Request, record.requests), "Command": (Command, record.commands),
+        "VersionRequest": (VersionRequest, record.version_requests),
         "FaultEvent": (FaultEvent, record.fault_events),
         "Milestone": (Milestone, record.milestones),
         "CacheSample": (CacheSample, record.cache_samples)}
@@ -151,6 +161,7 @@ def load_record(directory: Path) -> Record:
                     entry_type, entries = destinations[type_name]
                     entries.append(entry_type(**values))
     record.requests.sort(key=lambda request: request.start)
+    record.version_requests.sort(key=lambda request: request.start)
     record.commands.sort(key=lambda command: command.start)
     record.fault_events.sort(key=lambda event: event.time)
     record.cache_samples.sort(key=lambda sample: sample.time)

@@ -81,6 +81,8 @@ def sign_request(gateway: Gateway, method: str, path: str, query: str,
 class S3Client:
     """One connection to one gateway, for one thread."""
 
+    bucket = BUCKET
+
     def __init__(self, gateway: Gateway, writer: RecordWriter) -> None:
         self._gateway = gateway
         self._writer = writer
@@ -199,7 +201,7 @@ class S3Client:
               headers: dict[str, str] | None = None, body: bytes = b"",
               parse: ResponseParser | None = None) -> Request:
         is_object_request = request.key and request.operation != "list"
-        path = f"/{BUCKET}/{request.key}" if is_object_request else f"/{BUCKET}"
+        path = f"/{self.bucket}/{request.key}" if is_object_request else f"/{self.bucket}"
         query_text = "&".join(f"{name}={quote(value, safe='')}"
                               for name, value in sorted((query or {}).items()))
         signed_headers = sign_request(self._gateway, method, path, query_text,
@@ -218,6 +220,7 @@ class S3Client:
                 self._connection.close()
             request.end = time.monotonic()
             request.status = response.status
+            request.version_id = request.version_id or response.getheader("x-amz-version-id", "")
             if request.status >= 300 and response_body and not request.error:
                 request.error = find_text(response_body, "Code")
                 request.message = find_text(response_body, "Message")

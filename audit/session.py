@@ -11,6 +11,7 @@ from functools import partial
 from audit.commands import AuditError, Operator, is_converged
 from audit.record import Milestone, load_record
 from audit.s3_client import S3Client
+from audit.version_workload import VersionClient, read_all_versions
 from audit.workload import PROCESS_CONTEXT, Workload, read_keys
 
 SAMPLE_INTERVAL_SECONDS = 0.5
@@ -57,6 +58,9 @@ class Session:
         creation = self._client.create_bucket()
         if not creation.is_successful() or self._client.list_objects("").entries:
             raise AuditError(f"the audit needs an empty bucket: {creation.describe()}")
+        creation = VersionClient(self.workload.gateways[-1], self.operator.writer).create_bucket()
+        if not creation.is_successful():
+            raise AuditError(f"the audit needs a bucket with object lock: {creation.describe()}")
         processes = self.workload.start_processes()
         try:
             yield
@@ -76,9 +80,11 @@ class Session:
         page = self._client.list_objects("")
         while page.truncated and page.entries:
             page = self._client.list_objects("", page.entries[-1][0])
-        requests = load_record(self.operator.writer.directory).requests
-        self._written_keys = sorted({request.key for request in requests
+        record = load_record(self.operator.writer.directory)
+        self._written_keys = sorted({request.key for request in record.requests
                                      if request.operation in ("put", "copy", "complete_upload")})
+        read_all_versions(self.workload.gateways[-1], self.operator.writer.directory,
+                          sorted({request.key for request in record.version_requests} - {""}))
 
     def read_written_keys(self) -> None:
         process_count = min(4, len(os.sched_getaffinity(0)))

@@ -12,7 +12,7 @@ from dataclasses import replace
 import pytest
 
 from audit.checker import check_record
-from audit.record import IF_ABSENT, Command, Record, Request, load_record
+from audit.record import IF_ABSENT, Command, Record, Request, VersionRequest, load_record
 
 
 @pytest.fixture(scope="module")
@@ -219,6 +219,38 @@ def plant_endless_catch_up(record: Record) -> None:
             node["catching_up"] |= node["rack"] == "r07"
 
 
+def find_version_request(record: Record, operation: str, is_locking: bool) -> VersionRequest:
+    return next(request for request in record.version_requests if request.is_successful()
+                and (request.operation, request.is_locking) == (operation, is_locking))
+
+
+def find_final_version_listing(record: Record, key: str) -> VersionRequest:
+    return [request for request in record.version_requests
+            if request.operation == "list" and request.key == key][-1]
+
+
+def plant_lost_version(record: Record) -> None:
+    find_final_version_listing(record, find_version_request(record, "put", True).key).entries = []
+
+
+def plant_removed_locked_version(record: Record) -> None:
+    write = find_version_request(record, "put", True)
+    record.version_requests.append(replace(write, operation="remove", status=204))
+
+
+def plant_returning_version(record: Record) -> None:
+    written_ids = {request.version_id for request in record.version_requests
+                   if request.operation == "put" and request.is_successful()}
+    removal = next(request for request in record.version_requests if request.operation == "remove"
+                   and request.is_successful() and request.version_id in written_ids)
+    find_final_version_listing(record, removal.key).entries.append(("", removal.version_id, 0))
+
+
+def plant_reversed_versions(record: Record) -> None:
+    for request in record.version_requests:
+        request.entries.reverse()
+
+
 def test_quick_schedule_keeps_the_guarantees(clean_record: Record) -> None:
     assert not check_record(clean_record).violations
 
@@ -234,6 +266,10 @@ def test_check_that_examined_nothing_fails_the_run(clean_record: Record) -> None
     (plant_visible_refused_write, "linearizable_key"),
     (plant_second_successor, "linearizable_key"),
     (plant_visible_rejected_write, "linearizable_key"),
+    (plant_lost_version, "version_kept"),
+    (plant_removed_locked_version, "locked_version"),
+    (plant_returning_version, "version_removed"),
+    (plant_reversed_versions, "version_order"),
     (plant_mixed_body, "exact_content"),
     (plant_shifted_range, "exact_content"),
     (plant_mixed_metadata, "exact_content"),

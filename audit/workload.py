@@ -20,6 +20,7 @@ from pathlib import Path
 
 from audit.record import IF_ABSENT, RecordWriter, Request
 from audit.s3_client import MIN_PART_SIZE, Gateway, S3Client
+from audit.version_workload import send_version_requests
 
 HOT_KEY_COUNT = 5
 WARM_KEY_COUNT = 60
@@ -55,6 +56,10 @@ class Workload:
             for first_index in range(0, self.client_count, CLIENTS_PER_PROCESS)]
         processes += [PROCESS_CONTEXT.Process(target=self._run_bursts, args=(index,), daemon=True)
                       for index in range(len(self.gateways) - 1)]
+        processes += [
+            PROCESS_CONTEXT.Process(target=send_version_requests, daemon=True, args=(
+                gateway, self.record_directory, f"{self.seed}/{gateway.name}", self.stop_event))
+            for gateway in self.gateways]
         for process in processes:
             process.start()
         return processes
