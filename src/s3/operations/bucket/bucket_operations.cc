@@ -80,6 +80,7 @@ OperationTask list_buckets(OperationContext& context) {
 OperationTask create_bucket(OperationContext& context) {
   const std::string& name = context.request.bucket;
   DODECA_CO_RETURN_IF_ERROR(validate_bucket_name(name));
+  DODECA_CO_RETURN_IF_ERROR(validate_new_bucket_lock(context));
   const auto configuration = co_await context.read_xml_body("CreateBucketConfiguration");
   DODECA_CO_RETURN_IF_ERROR(configuration);
   if (*configuration) {

@@ -21,6 +21,7 @@ S3Status parse_number(const XmlElement* parent, std::string_view name, std::int6
   const std::optional<std::string_view> text =
       parent != nullptr ? parent->find_text(name) : std::nullopt;
   if (!text) return {};
+  if (value) return make_s3_error(kMalformedXml, "element={} is repeated", name);
   std::int64_t number = 0;
   const auto [end, error] = std::from_chars(text->begin(), text->end(), number);
   if (error != std::errc() || end != text->end())
@@ -32,9 +33,12 @@ S3Status parse_number(const XmlElement* parent, std::string_view name, std::int6
   return {};
 }
 
-S3Status parse_predicates(const XmlElement& parent, LifecycleFilter& filter) {
+// Adds the children of `parent` to `filter`, except for `skipped_child`, which may be null.
+S3Status parse_predicates(const XmlElement& parent, const XmlElement* skipped_child,
+                          LifecycleFilter& filter) {
   std::set<std::string_view> names;
   for (const XmlElement& element : parent.children) {
+    if (&element == skipped_child) continue;
     if (element.name == "Tag") {
       DODECA_RETURN_IF_ERROR(element.check_child_names({"Key", "Value"}));
       const XmlElement* key = element.find_child("Key");
@@ -51,7 +55,13 @@ S3Status parse_predicates(const XmlElement& parent, LifecycleFilter& filter) {
                            element.name);
     }
   }
-  if (const XmlElement* prefix = parent.find_child("Prefix")) filter.prefix = prefix->text;
+  if (const XmlElement* prefix = parent.find_child("Prefix")) {
+    const std::string other = filter.prefix.value_or("");
+    if (!other.starts_with(prefix->text) && !prefix->text.starts_with(other))
+      return make_s3_error(kInvalidRequest, "no key has both prefix={} and prefix={}", other,
+                           prefix->text);
+    filter.prefix = std::max(other, prefix->text);
+  }
   DODECA_RETURN_IF_ERROR(
       parse_number(&parent, "ObjectSizeGreaterThan", 0, INT64_MAX, filter.size_greater_than));
   DODECA_RETURN_IF_ERROR(
@@ -69,14 +79,16 @@ S3Result<LifecycleFilter> parse_filter(const XmlElement& rule) {
     return LifecycleFilter{Form::kRule,
                            prefix != nullptr ? std::optional(prefix->text) : std::nullopt};
   // Text in place of an element would select every object.
-  if (prefix != nullptr || element->children.size() > 1 || !trim_whitespace(element->text).empty())
-    return make_s3_error(
-        kMalformedXml,
-        "a Rule must have either a Prefix, or a Filter with one element; combine several with And");
+  if (prefix != nullptr || !trim_whitespace(element->text).empty())
+    return make_s3_error(kMalformedXml,
+                         "a Rule must have either a Prefix or a Filter with elements");
+  // Unlike S3, and like Ceph, this also takes several predicates outside of And as a conjunction.
   const XmlElement* conjunction = element->find_child("And");
-  LifecycleFilter filter{conjunction != nullptr ? Form::kAnd : Form::kFilter};
-  DODECA_RETURN_IF_ERROR(
-      parse_predicates(conjunction != nullptr ? *conjunction : *element, filter));
+  LifecycleFilter filter{conjunction != nullptr || element->children.size() > 1 ? Form::kAnd
+                                                                                : Form::kFilter};
+  DODECA_RETURN_IF_ERROR(parse_predicates(*element, conjunction, filter));
+  if (conjunction != nullptr)
+    DODECA_RETURN_IF_ERROR(parse_predicates(*conjunction, nullptr, filter));
   return filter;
 }
 

@@ -96,6 +96,11 @@ OperationTask change_lock(OperationContext& context, std::function<void(ObjectLo
   co_return response;
 }
 
+bool requests_bucket_lock(const S3Request& request) {
+  return is_equal_ignoring_case(
+      request.find_header("x-amz-bucket-object-lock-enabled").value_or(""), "true");
+}
+
 }  // namespace
 
 OperationTask get_object_lock_configuration(OperationContext& context) {
@@ -173,11 +178,17 @@ OperationTask put_object_legal_hold(OperationContext& context) {
                                  [&](ObjectLock& lock) { lock.has_legal_hold = has_hold; });
 }
 
+S3Status validate_new_bucket_lock(OperationContext& context) {
+  const FeatureVersion version = context.backend.get_map()->header.feature_version;
+  if (!requests_bucket_lock(context.request) || version >= kFeatureVersion4) return {};
+  return make_s3_error(kNotImplemented,
+                       "object lock needs feature_version={}; run dodeca cluster upgrade",
+                       kFeatureVersion4);
+}
+
 Task<S3Status> apply_new_bucket_lock(OperationContext& context, bool is_existing) {
   const std::string& bucket = context.request.bucket;
-  if (!is_equal_ignoring_case(
-          context.request.find_header("x-amz-bucket-object-lock-enabled").value_or(""), "true"))
-    co_return {};
+  if (!requests_bucket_lock(context.request)) co_return {};
   const S3Result<BucketId> bucket_id = co_await find_bucket(context.backend, bucket);
   DODECA_CO_RETURN_IF_ERROR(bucket_id);
   context.bucket_id = *bucket_id;

@@ -30,6 +30,8 @@ class ConditionCheck {
  private:
   S3Status evaluate(const ObjectAttributes* attributes) const {
     const auto& [etag, modification_time, size] = deletion_.conditions;
+    // As in S3, only a condition on the ETag requires an object.
+    if (attributes == nullptr && !etag) return {};
     if (attributes == nullptr)
       return convert_read_error({ErrorCode::kNotFound}, deletion_.key.name);
     if (etag && !matches_etag(*etag, attributes->etag)) return make_precondition_error("If-Match");

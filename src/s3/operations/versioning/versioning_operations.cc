@@ -8,6 +8,10 @@ namespace {
 
 constexpr std::string_view kRootName = "VersioningConfiguration";
 constexpr S3ErrorCode kInvalidBucketState{409, "InvalidBucketState"};
+// The AWS provider of OpenTofu needs this text of S3 to destroy a bucket with object lock.
+constexpr const char* kLockedStateMessage =
+    "An Object Lock configuration is present on this bucket, so the versioning state cannot be "
+    "changed.";
 
 }  // namespace
 
@@ -19,7 +23,8 @@ OperationTask change_versioning(OperationContext& context, std::optional<bool> i
   const Status status = co_await client->set_versioning(
       {context.bucket_id, is_enabled, object_lock, context.get_origin()}, &context.requester);
   if (has_error_code(status, ErrorCode::kConditionFailed))
-    co_return S3Failure(S3Error(kInvalidBucketState, status.error().message));
+    co_return S3Failure(
+        S3Error(kInvalidBucketState, object_lock ? status.error().message : kLockedStateMessage));
   if (!status) co_return convert_section_error(status.error(), context.request.bucket);
   co_return HttpResponse(200);
 }

@@ -1,0 +1,118 @@
+// Versions under wrong clocks, stale gateways and long histories.
+
+#include "bucket/lifecycle.h"
+#include "object/bucket_change.h"
+#include "object/versioning/version_listing.h"
+#include "simulation/cluster/harness/scripted_cluster.h"
+
+namespace dodeca {
+namespace {
+
+constexpr Duration kDay = 24h;
+
+Task<Result<VersionId>> write_version(ObjectClient& client, ObjectKey key, WallTime time) {
+  const std::unique_ptr<ObjectWriter> writer = client.begin_write(std::move(key));
+  DODECA_CO_RETURN_IF_ERROR(co_await writer->append(Buffer::copy_from("content")));
+  DODECA_CO_RETURN_IF_ERROR(co_await writer->commit({"etag", time}));
+  co_return get_version_id(*writer->get_version().extension);
+}
+
+class VersionScenarioTest : public testing::Test {
+ protected:
+  // The clients first need their maps.
+  void SetUp() override { cluster_.simulator.run_for(5s); }
+
+  template <class T>
+  T run_task(Task<T> task) {
+    return cluster_.simulator.run_task(*machine_.process, std::move(task));
+  }
+
+  void enable_versioning(std::optional<DefaultRetention> object_lock = {}) {
+    const Status status = run_task(versions_.set_versioning({key_.bucket, true, object_lock}));
+    ASSERT_TRUE(status) << status.error().message;
+  }
+  VersionId put_version(Machine& gateway) {
+    return cluster_.simulator
+        .run_task(*gateway.process,
+                  write_version(*gateway.client, key_, gateway.process->get_wall_time()))
+        .value();
+  }
+  bool has_version(const VersionId& id) {
+    return run_task(versions_.read_version(make_version_key(key_, id))).has_value();
+  }
+  void set_rule(LifecycleRule rule) {
+    const std::string name = find_bucket_name(cluster_.get_map(), key_.bucket);
+    const Buffer document(serialize(Lifecycle{{std::move(rule)}}));
+    ASSERT_TRUE(run_task(change_bucket(
+        *machine_.connection,
+        SetBucketConfiguration{{name, key_.bucket, std::string(LifecycleSection::kName), document}},
+        nullptr)));
+  }
+  void shift_all_clocks(Duration change) {
+    for (Machine* machine : cluster_.list_machines()) machine->process->shift_wall_clock(change);
+  }
+
+  ScriptedCluster cluster_{{.group_count = 1}};
+  Machine& machine_ = cluster_.get_operator();
+  const ObjectKey key_ = cluster_.make_key("key");
+  VersionClient& versions_ = machine_.process->adopt_object(
+      std::make_unique<VersionClient>(*machine_.connection, *machine_.client));
+};
+
+TEST_F(VersionScenarioTest, RetentionEndsOnlyByTheClocksOfMostOwners) {
+  enable_versioning(DefaultRetention{RetentionMode::kCompliance, 2});
+  const ObjectKey key = make_version_key(key_, put_version(machine_));
+  machine_.process->shift_wall_clock(3 * kDay);
+  for (int slot = 0; slot < 4; ++slot)
+    cluster_.list_owners(key_)[slot]->process->shift_wall_clock(3 * kDay);
+  EXPECT_TRUE(
+      has_error_code(run_task(versions_.remove_version(key, {}, {.bypasses_governance = true})),
+                     ErrorCode::kPermissionDenied));
+  shift_all_clocks(3 * kDay);
+  EXPECT_TRUE(run_task(versions_.remove_version(key)).value());
+}
+
+TEST_F(VersionScenarioTest, LifecycleIgnoresTheClockOfItsOwnNode) {
+  enable_versioning();
+  const VersionId old_id = put_version(machine_);
+  const VersionId latest_id = put_version(machine_);
+  set_rule({.is_enabled = true, .noncurrent_days = 1});
+  cluster_.list_owners(key_)[0]->process->shift_wall_clock(30 * kDay);
+  cluster_.simulator.run_for(130s);
+  EXPECT_TRUE(has_version(old_id));
+  shift_all_clocks(3 * kDay);
+  cluster_.simulator.run_for(70s);
+  EXPECT_FALSE(has_version(old_id));
+  EXPECT_TRUE(has_version(latest_id));
+}
+
+TEST_F(VersionScenarioTest, GatewayThatMissedTheEnablingKeepsTheNullVersion) {
+  Machine& gateway = *cluster_.get_gateways()[0];
+  ASSERT_EQ(put_version(gateway), kNullVersionId);
+  const auto partition = cluster_.add_partition({{&gateway}});
+  enable_versioning();
+  ASSERT_EQ(gateway.connection->get_map()->find_versioning(key_.bucket), nullptr);
+  cluster_.remove_partition(partition);
+  EXPECT_NE(put_version(gateway), kNullVersionId);
+  EXPECT_TRUE(has_version(kNullVersionId));
+}
+
+TEST_F(VersionScenarioTest, LongHistoryAddsNoEvents) {
+  enable_versioning();
+  const auto count_events = [&] {
+    const std::uint64_t start_count = cluster_.simulator.get_event_count();
+    for (int index = 0; index < 20; ++index) {
+      const VersionId id = put_version(machine_);
+      EXPECT_TRUE(run_task(versions_.remove_version(make_version_key(key_, id))).value());
+      EXPECT_TRUE(cluster_.read_object("key"));
+    }
+    return cluster_.simulator.get_event_count() - start_count;
+  };
+  put_version(machine_);
+  const std::uint64_t short_history_count = count_events();
+  for (int index = 0; index < 2000; ++index) put_version(machine_);
+  EXPECT_LT(count_events(), short_history_count * 3 / 2);
+}
+
+}  // namespace
+}  // namespace dodeca
