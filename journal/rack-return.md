@@ -19,6 +19,9 @@ arithmetic three or four fences fail a window at any rate. One rack's service ha
 | The rack registers | Yes | Yes: an acknowledgement must not outlive its process |
 | The release | Yes | Only for a node that has not caught up. A write under the older map merely does not count the node |
 
+We simulated a window of 10 s with a release, a lease and its release, at 400 writes/s and a steady p99 of 45 ms, with three seeds at feature versions 3 and 4.
+The writes above 1.1 times the steady p99 fell from 25-38 to 9-14 of 4,000, and the window's p99 from 48-49 ms to 45 ms.
+
 `NodeInfo::fence_epoch` had two more jobs. It invalidated an expiry in flight, which the lease's own epoch now does too. And a monitor recovery infers a grace period from it,
 which is why the release of a node that is down still fences. The rule applies from feature version 4, so older logs replay unchanged.
 
@@ -36,9 +39,21 @@ that take up to 12 ms. That is one node's share of the cycle at 35,000 requests/
 | 50 ms | 1,000 | 10.7 s |
 | 10 ms | 160 | 3.6 s |
 | 10 ms | 1,000 | 2.6 s |
-| **15 ms** | **1,000** | **3.6 s** |
+| 15 ms | 1,000 | 3.6 s |
 
-With the chosen row, the pause sets the pace, and slower round trips change little. The cost is the same CPU time in a third of the time, on CPUs that other nodes share
+With 1,000 pieces in flight, the pause sets the pace, and slower round trips change little.
+
+Counting the starts of the syncs then showed a burst. A node pauses only while clients use it, and a node that has just started has none until the gateways reconnect.
+So it began all syncs, and opened all of its connections, at once. Earlier cycles had found that first second slow "at any pace".
+
+| Change, each on top of the last | Most of the 256 syncs in 250 ms | Back to 12 pieces |
+|---|---|---|
+| The last row above | 256 | 3.6 s |
+| A leased node assumes at its registration that clients are active | 68 | 5.0 s |
+| The starts of its syncs get a fifth of the slices, beside the records and pieces | 26 | 5.0 s |
+| **A longest pause of 12 ms** | Not counted | **4.1 s** |
+
+The cost is the same CPU time in a third of the time, on CPUs that other nodes share
 only in a local cluster. [Earlier cycles](scheduler.md#measurements) had more slow writes with a faster catch-up.
 
 ## What a caught-up piece costs

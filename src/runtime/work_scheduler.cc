@@ -1,5 +1,7 @@
 #include "runtime/work_scheduler.h"
 
+#include <utility>
+
 #include "common/ids.h"
 
 namespace dodeca {
@@ -24,6 +26,12 @@ Task<> WorkScheduler::wait_for_turn(WorkClass work_class, std::uint64_t cost) {
   queue.turns.push_back(turn);
   schedule_slice();
   co_await turn.granted.wait();
+}
+
+void WorkScheduler::set_out_of_service(bool is_out_of_service) {
+  // The clients of a returning node reconnect only after its catch-up has begun.
+  if (!std::exchange(is_out_of_service_, is_out_of_service) && is_out_of_service)
+    last_client_time_ = runtime_.get_time();
 }
 
 Duration WorkScheduler::get_pause() const {

@@ -20,7 +20,7 @@ class WorkScheduler {
   static constexpr std::uint64_t kSliceCost = 64;
   static constexpr Duration kMaxPause = 50ms;
   // While no client waits for this event loop, a pause only spares the others on its CPU.
-  static constexpr Duration kMaxPauseOutOfService = 15ms;
+  static constexpr Duration kMaxPauseOutOfService = 12ms;
 
   static constexpr std::uint64_t compute_cost(std::uint64_t record_count,
                                               std::uint64_t byte_count) {
@@ -42,7 +42,7 @@ class WorkScheduler {
     return last_shared_request_time_;
   }
   std::uint64_t get_client_request_count() const { return client_request_count_; }
-  void set_out_of_service(bool is_out_of_service) { is_out_of_service_ = is_out_of_service; }
+  void set_out_of_service(bool is_out_of_service);
   // Returns the present pause after a slice.
   Duration get_pause() const;
 

@@ -203,8 +203,11 @@ Task<Status> RecordPuller::pull_from_quorum(ShardId shard, PullOptions options) 
 // Writes may be waiting for an owner without a lease, so it gives up early on a source that has
 // frozen during the pull. That source sends no summary in the second attempt; a slow one does.
 Task<Status> RecordPuller::pull_for_sync(ShardId shard) {
-  co_await connection_.get_runtime().get_scheduler().wait_for_turn(get_work_class(shard),
-                                                                   kSyncCost);
+  // A returning node queues all of its syncs at once. A lower weight than that of their repairs
+  // spreads them, and the connections that they open, over the whole catch-up.
+  const WorkClass work_class = get_work_class(shard);
+  co_await connection_.get_runtime().get_scheduler().wait_for_turn(
+      work_class == WorkClass::kRepair ? WorkClass::kMove : work_class, kSyncCost);
   // A first sync needs every stage: it may link blobs that the former owner has acknowledged.
   const ShardState* state = table_.find_state(shard.group);
   const PullOptions options{

@@ -56,6 +56,15 @@ TEST_F(WorkSchedulerTest, PausesOnlyForClientsOnAContendedCpu) {
   }
 }
 
+TEST_F(WorkSchedulerTest, ReturningNodePausesBrieflyBeforeItsFirstClient) {
+  process_.set_cpu_delay(5ms);
+  scheduler_.set_out_of_service(true);
+  EXPECT_EQ(scheduler_.get_pause(), WorkScheduler::kMaxPauseOutOfService);
+  simulator_.run_for(1s);
+  scheduler_.set_out_of_service(true);
+  EXPECT_EQ(scheduler_.get_pause(), 0ms);
+}
+
 TEST_F(WorkSchedulerTest, StartsOneSlicePerIteration) {
   for (int index = 0; index < 10; ++index) process_.spawn(run_steps(kRepair, kSliceCost / 4, 1));
   ASSERT_TRUE(simulator_.run_until([this] { return step_counts_[kRepair] > 0; }, 1s));
