@@ -1,5 +1,6 @@
 #include "s3/operations/lifecycle/lifecycle_document.h"
 
+#include <algorithm>
 #include <charconv>
 #include <set>
 
