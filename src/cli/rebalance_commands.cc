@@ -107,7 +107,18 @@ Result<Report> follow_rebalance(LongOperation& operation) {
   Report report = make_rebalance_report(*rebalance);
   report.json["balanced"] = plan->move_count == 0;
   if (plan->move_count == 0) {
-    report.add_line("The cluster is balanced.");
+    // The plan leaves out the slots of lost nodes.
+    const Result<ClusterStatus> status = operation.call_leader(GetStatusRequest{});
+    DODECA_RETURN_IF_ERROR(status);
+    report.json["rebuilding_slot_count"] = status->rebuilding_slot_count;
+    if (status->rebuilding_slot_count == 0) {
+      report.add_line("The cluster is balanced.");
+    } else {
+      report.add_line(
+          "Nothing is left to move, but the rebuild of {} has not finished. For its progress, run: "
+          "dodeca status",
+          format_count(status->rebuilding_slot_count, "slot"));
+    }
     return report;
   }
   report.exit_status = ExitStatus::kFailure;

@@ -15,7 +15,8 @@ from support.monitor_operator import FOUNDERS, MonitorOperator
 from support.objects import capture_error
 from support.observed_cluster import ClusterFactory, ObservedCluster
 from support.restarts import restart_processes
-from support.s3_client import BUCKET, create_boto_client
+from support.s3_client import BUCKET, create_boto_client, send_unsigned_request
+from support.users import create_user, make_policy
 
 NO_TAGS = (404, "NoSuchTagSet")
 
@@ -68,12 +69,16 @@ def test_settings_survive_the_loss_of_all_monitors_and_a_restart_of_all_nodes(
     objects = cluster.create_objects()
     description = cluster.read_description()
     allow_origin(description, "https://old.example")
+    objects.put_object("key", 1)
+    public_policy = make_policy("s3:GetObject", "*", Principal="*")
+    objects.client.put_bucket_policy(Bucket=BUCKET, Policy=public_policy)
     backup_path = scratch_directory / "backup"
     cluster.run_command("monitor", "backup", str(backup_path))
     allow_origin(description, "https://new.example")
     objects.client.put_bucket_tagging(Bucket=BUCKET, Tagging={"TagSet": TAGS})
-    # The revocation waits until the nodes have stored a later map.
-    cluster.run_command("key", "revoke", cluster.query_json("key", "create")["access_key"])
+    user_key = create_user(cluster, "reader", make_policy("s3:GetObject", "*"))
+    # Like a revocation, it waits until the nodes have stored a later map.
+    objects.client.delete_bucket_policy(Bucket=BUCKET)
     nodes = cluster.get_status()["nodes"]
 
     with contextlib.ExitStack() as stack:
@@ -89,3 +94,5 @@ def test_settings_survive_the_loss_of_all_monitors_and_a_restart_of_all_nodes(
         restart_processes(cluster, "gw1")
         verify_allowed_origin(description, "https://new.example")
         assert objects.client.get_bucket_tagging(Bucket=BUCKET)["TagSet"] == TAGS
+        assert send_unsigned_request(description, "GET", f"/{BUCKET}/key").status == 403
+        create_boto_client({**description, **user_key}).head_object(Bucket=BUCKET, Key="key")

@@ -193,6 +193,8 @@ def test_lost_rack_is_rebuilt_on_other_racks_only_on_command(start_cluster: Clus
         lambda status: "REBUILD_BLOCKED" in list_health_codes(status), "the rebuild is blocked"
     )
     assert status["traffic"]["rebuilt_bytes"] == 0
+    output = cluster.run_command("rebalance", "status", "--wait", check=False).stdout
+    assert "The cluster is balanced" not in output and "rebuild" in output
 
     for node in (NODE, RACK_PEER):
         cluster.run_command("node", "declare-lost", node, "--share-rack")

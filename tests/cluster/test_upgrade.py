@@ -112,6 +112,11 @@ def test_cors_rules_work_beside_the_previous_release_and_migrate(
             allow_origin(description, origin, gateway_index)
             verify_allowed_origin(description, origin)
         assert capture_error(put_tags) == (501, "NotImplemented")
+        public_object = {"Bucket": BUCKET, "Key": "public", "ACL": "public-read"}
+        assert capture_error(lambda: client.put_object(**public_object))[0] == 501
+        # A leader of the previous release would create a key that never expires.
+        result = cluster.run_command("key", "create", "--expires=1h", check=False)
+        assert "dodeca cluster upgrade" in result.stderr
 
     restart_processes(cluster, "gw1")
     cluster.upgrade_feature_version()

@@ -18,7 +18,6 @@ def wait_for_usage(cluster: ObservedCluster, kind: str, name: str, count: int, s
     def has_usage() -> bool:
         entries = cluster.query_json(kind, "list")[f"{kind}s"]
         entry = next(entry for entry in entries if entry["name"] == name)
-        print(entry)
         return (entry["object_count"], entry["size_bytes"]) == (count, size)
 
     wait_until(has_usage, f"{kind} {name} has {count} objects and {size} bytes")
