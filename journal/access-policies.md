@@ -35,6 +35,17 @@ which sends a HEAD for the directory's name. A constant 404 for that name would 
 The first PutObjectAcl was a revision of the kind for tags. Of two concurrent ones of that kind, one replaces the other, so a tag change could
 have undone a change to `private`. Reading found it, and no test covers that race.
 
+## Cost
+
+Instructions per cached GET of 4 KiB, one at a time, by callgrind over 300 requests, one run. The whole gateway takes 130,000 to 134,000, and 99,000 without a signature.
+
+| Request | Finding the principal and its address, and deciding |
+|---|---|
+| Key of the account, no policy | 720 (1,370 before `authorize_route` returned early for it) |
+| The same, under the policy of `mc anonymous set download` | 4,600 |
+| Unsigned, under that policy | 4,200 |
+| A user with one statement | 5,000 |
+
 ## Users
 
 Users and roles are in the map, with their policies, up to 2 MiB. [Bucket settings](bucket-configuration.md) left the map because each

@@ -3,7 +3,7 @@
 **Problem.** `grep` finds the text and the names of objects on a node's disk, and disks leave the building every week. A disk alone must reveal no
 bytes, names or metadata. Keys must rotate without a rewrite, no key may add a way to lose data, and the main job may pay 5% of its CPU time.
 
-All figures here are calculated.
+Only the speed of the cipher was measured. The other figures are calculated.
 
 ## Two layers
 
@@ -39,9 +39,9 @@ backup, which contains no secret, would not help. That is the open decision.
 
 ### Cost
 
-At the start of this release, a request of the main job took about 640 µs of CPU time, so the budget is 32 µs. AES-CTR takes about 0.2 to 0.3 ns per byte with AES-NI, and about 0.3 µs per call. A write passes through it
-twice, for the journal and the segment, with 1.5 times its size, and an uncached read once. The budget therefore covers about 100 KB of encrypted bytes per request: a mean
-object of about 100 KB, at 6 reads per write. The larger risk is that nodes could no longer send blocks with `sendfile`, which adds two copies on loopback and none where TLS already applies.
+At the start of this release, a request of the main job took about 640 µs of CPU time, so the budget is 32 µs. AES-256-CTR takes 0.15 to 0.16 ns per byte from 1 KiB up (`openssl speed`, one run), and we assume 0.3 with cold caches. A write passes through it
+twice, for the journal and the segment, with 1.5 times its size, and an uncached read once. At 6 reads per write and a mean object of at most 50 KB, that is
+65 KB per request, or 10 to 20 µs. The larger risk is that nodes could no longer send blocks with `sendfile`, which adds two copies on loopback and none where TLS already applies.
 Measure that first. Video would pay about 0.25 cores per GB/s.
 
 ## SSE-C

@@ -1,7 +1,7 @@
 # Host names and IPv6: a design, not built
 
-**Problem.** Every address must be a static IPv4 address. `Address` has a 32-bit host, which is in the map, the Raft configuration, backups and `map.journal`. About the only IPv6 that works is the address of a client
-behind a [proxy](gateways-behind-proxies.md).
+**Problem.** Every address must be a static IPv4 address. `Address` has a 32-bit host, which is in the map, the Raft configuration, backups and `map.journal`. Only the address of a client
+behind a [proxy](gateways-behind-proxies.md) can be IPv6.
 
 ## IPv6
 
@@ -23,4 +23,4 @@ A node resolves its own name at its start, refuses a loopback result unless the 
 `map.journal`. The names of the monitors in `cluster.toml` are only the first contact: a process resolves them on a worker thread, again whenever no monitor answers, and otherwise follows the map.
 
 A monitor whose address has changed needs a change of the Raft configuration that keeps its id. If a majority changes at once, as in a restart of all containers, no quorum can commit that. So the monitors, and only they,
-must also resolve each other's names when a connection fails. The handshake proves the cluster, but not which monitor answers, so each Raft message must name its receiver.
+must also resolve each other's names when a connection fails. The handshake does not prove which monitor answers, but each Raft message names its receiver.

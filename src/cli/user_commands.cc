@@ -102,6 +102,7 @@ Result<Report> run_list(AdminClient& client, const Arguments& /*arguments*/) {
                                     {"key_count", key_counts[name]},
                                     {"policies", user.policies}});
     std::vector<std::string> policy_names;
+    policy_names.reserve(user.policies.size());
     for (const auto& [policy_name, text] : user.policies) policy_names.push_back(policy_name);
     rows.push_back({name, format_timestamp(user.creation_time), std::to_string(key_counts[name]),
                     fmt::to_string(fmt::join(policy_names, ","))});

@@ -5,9 +5,11 @@
 #include "protocol/bucket_protocol.h"
 #include "protocol/copy_protocol.h"
 #include "protocol/decode_protocol.h"
+#include "protocol/identity_protocol.h"
 #include "protocol/list_protocol.h"
 #include "protocol/reconciliation_protocol.h"
 #include "protocol/recovery_protocol.h"
+#include "protocol/usage_protocol.h"
 #include "protocol/witness_protocol.h"
 #include "raft/message.h"
 #include "rpc/handshake.h"
@@ -160,7 +162,7 @@ Inputs make_node_seeds() {
                      ReadCopy{Buffer("record"), 1, 1, {Buffer("content")}}},
       ReadRequest{header, kSampleKey, {}, 1}, GetBlocksRequest{header, kSampleWriteId, 0, 1},
       LocateRequest{header, kSampleKey}, AuditRequest{header, kSampleWriteId},
-      ListRequest{map.epoch, BucketId{1}, "k", "/", "k", 10},
+      ListRequest{map.epoch, BucketId{1}, "k", "/", "k", 10}, CountBucketUsageRequest{{GroupId{0}}},
       GetSummaryRequest{header, SummaryOffer{1, 2}}, ListChildrenRequest{header},
       ListWritesRequest{header, kSampleWriteId, UINT64_MAX},
       GetPiecesRequest{header, {{kSampleWriteId, 0, 1}}, 1},
@@ -285,7 +287,8 @@ Inputs make_monitor_seeds() {
                        .copied_shards = {{}},
                        .verified_shards = {{}}},
       CreateBucketRequest{"name", 5}, DeleteBucketRequest{BucketId{1}}, SetBucketCorsRequest{},
-      GetLeaderTimeRequest{},
+      GetLeaderTimeRequest{}, GetBucketUsageRequest{"name"},
+      ChangeIdentityRequest{{"user/a", 1, 0, Identity(), {"name"}}},
       ChangeBucketRequest{
           SetBucketConfiguration{{"name", BucketId{5}, "section", Buffer("document")}},
           LeaderArrival{}},

@@ -1,6 +1,7 @@
 #include "monitor/services/usage_service.h"
 
 #include "map/availability.h"
+#include "map/id_ranges.h"
 #include "map/identity_change.h"
 #include "protocol/identity_protocol.h"
 
@@ -46,8 +47,8 @@ UsageReport make_report(const ClusterMap& map, BucketUsages usages) {
 
 Task<Result<BucketUsages>> UsageService::collect_usage() {
   const ClusterMap& map = context_.map;
-  std::vector<GroupId> groups;
-  for (std::size_t index = 0; index < map.groups.size(); ++index) groups.push_back(GroupId(index));
+  const auto group_ids = get_group_ids(map);
+  std::vector<GroupId> groups(group_ids.begin(), group_ids.end());
   BucketUsages sums;
   std::set<NodeId> failed_nodes;
   std::string cause = "its first owners are down or catching up";

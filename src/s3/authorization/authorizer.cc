@@ -93,6 +93,12 @@ S3Status Authorizer::authorize_route(const Route* route) {
     const AccessRequest access{action, request.bucket, {}, true};
     return is_anonymous ? make_denial(access) : check_key_scope(facts_.principal.scope, access);
   }
+  // Nothing restricts the usual request.
+  if (facts_.principal.is_root() && facts_.principal.scope == KeyScope() &&
+      route->resource != ResourceKind::kObjectAndCopySource &&
+      backend_.find_section<PolicySection>(request.bucket) == nullptr) {
+    return {};
+  }
   if (!is_read_method(request.http.method)) facts_.tags = find_request_tags(request, *route);
   AccessRequest access{route->action, request.bucket};
   switch (route->resource) {

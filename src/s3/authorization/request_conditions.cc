@@ -22,8 +22,10 @@ ConditionValues select_tags(const std::vector<QueryParameter>& tags, const Condi
 }
 
 // The operations accept some values in either case, which must not evade a denial.
-std::optional<std::string> find_normalized_header(const S3Request& request, std::string_view name) {
-  const std::optional<std::string_view> value = request.find_header(name);
+std::optional<std::string> find_normalized_header(const RequestFacts& facts,
+                                                  std::string_view name) {
+  const std::optional<std::string_view> value =
+      name.starts_with(kAmzPrefix) ? facts.request.find_header(name) : facts.http.find_header(name);
   if (!value) return std::nullopt;
   if (name == kAclHeader) return convert_to_lowercase(*value);
   if (name == "x-amz-storage-class") return boost::to_upper_copy(std::string(*value));
@@ -87,7 +89,7 @@ std::optional<std::string> RequestConditions::find_single_value(const ConditionK
       return std::to_string(truncate_to_seconds(facts_.time).time_since_epoch().count());
     case kHeader:
       if (facts_.body_acl && key.name == kAclHeader) return facts_.body_acl;
-      return find_normalized_header(request, key.name);
+      return find_normalized_header(facts_, key.name);
     case kListingParameter:
       if (!access_.is_listing) return std::nullopt;
       return Value(key.name == "prefix" ? access_.key : request.find_parameter(key.name));

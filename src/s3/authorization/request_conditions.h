@@ -10,6 +10,7 @@ namespace dodeca::s3 {
 // What holds for all the decisions on one HTTP request.
 struct RequestFacts {
   const S3Request& request;
+  const HttpRequest& http;  // As it was sent. It differs from request.http for a form.
   Principal principal;
   RequestOrigin origin;
   WallTime time;

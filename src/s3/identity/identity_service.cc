@@ -95,13 +95,14 @@ Task<S3Result<HttpResponse>> IdentityService::run_operation(HttpExchange& exchan
   xml.add_element("RequestId", record.request_id);
   xml.close_element();
   xml.open_element(result_name);
-  IdentityContext context{record.runtime,
-                          backend_,
-                          connection_,
-                          record,
-                          {request, std::move(credentials->principal), record.origin, now},
-                          fmt::format("{}:{}", authorization->service, name),
-                          xml};
+  IdentityContext context{
+      record.runtime,
+      backend_,
+      connection_,
+      record,
+      {request, record.http, std::move(credentials->principal), record.origin, now},
+      fmt::format("{}:{}", authorization->service, name),
+      xml};
   DODECA_CO_RETURN_IF_ERROR(co_await (*operation)->run(context));
   co_return xml.finish_response();
 }

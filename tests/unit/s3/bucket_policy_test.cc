@@ -1,5 +1,7 @@
 // Bucket policies, canned ACLs and the public access block, through the gateway.
 
+#include <fmt/format.h>
+
 #include "gateway_fixture.h"
 
 namespace dodeca::s3 {

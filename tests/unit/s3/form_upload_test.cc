@@ -69,6 +69,18 @@ TEST_F(FormUploadTest, StoresTheFileWithItsFields) {
                                             {"etag", response.headers.at("etag")}}));
 }
 
+TEST_F(FormUploadTest, BucketPolicySeesTheHeadersOfTheForm) {
+  ASSERT_EQ(get_outcome({"PUT", "/bucket?policy=", {}, R"({"Statement": {
+      "Effect": "Deny", "Principal": "*", "Action": "s3:PutObject", "Resource": "*",
+      "Condition": {"StringNotEquals": {"aws:Referer": "https://site/"}}}})"}),
+            "204");
+  const std::string body = format_form({}, "", "content");
+  std::string header = format_post_header(body.size());
+  EXPECT_EQ(send_raw(header + body).get_outcome(), "403 AccessDenied");
+  boost::replace_first(header, "Host:", "Referer: https://site/\r\nHost:");
+  EXPECT_EQ(send_raw(header + body).get_outcome(), "204");
+}
+
 TEST_F(FormUploadTest, SendsTheRequestedResponse) {
   const Response created = post_form(
       format_form({{"success_action_status", "201"}}, R"(, {"success_action_status": "201"})", ""));
