@@ -32,6 +32,7 @@ SymptomMap find_slow_members(const std::map<std::string, MemberDelays>& delays_b
   if (delays_by_name.empty()) return symptoms;
   for (const auto& [delay, format] : kSymptoms) {
     std::vector<Duration> values;
+    values.reserve(delays_by_name.size());
     for (const auto& [name, delays] : delays_by_name) values.push_back(delays.*delay);
     const auto median = values.begin() + (std::ssize(values) - 1) / 2;
     std::ranges::nth_element(values, median);
