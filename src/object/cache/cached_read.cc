@@ -270,13 +270,20 @@ void CachedRead::update_home(const ReadResult* latest) {
   }
 }
 
+Task<Result<ReadResult>> run_cached_read(ReadContext& context, const GroupRoute& route,
+                                         const ReadParameters& parameters,
+                                         const CachedVersion& cached, std::uint64_t key_hash) {
+  CachedRead read(context, route, parameters, cached, key_hash);
+  co_return co_await read.run();
+}
+
 }  // namespace
 
 Task<Result<ReadResult>> read_through_cache(ReadContext& context, ReadParameters parameters) {
   ObjectCache& cache = *context.cache;
   const auto token = cache.get_feeds().acquire_validation_token();
   const std::uint64_t key_hash = compute_long_key_hash(parameters.key);
-  CachedVersion cached = cache.find_version(parameters.key);
+  const CachedVersion cached = cache.find_version(parameters.key);
   if (cached.is_stable && cached.clean_mark.time > 0 && context.witness->is_worthwhile()) {
     if (auto candidate = find_cached_bytes(cache, cached.record, parameters.range)) {
       AnnouncementFeeds::Read read{static_cast<KeyHash>(key_hash), cached.clean_mark};
@@ -287,9 +294,8 @@ Task<Result<ReadResult>> read_through_cache(ReadContext& context, ReadParameters
       }
     }
   }
-  const auto attempt = [&](const GroupRoute& route) -> Task<Result<ReadResult>> {
-    CachedRead read(context, route, parameters, cached, key_hash);
-    co_return co_await read.run();
+  const auto attempt = [&](const GroupRoute& route) {
+    return run_cached_read(context, route, parameters, cached, key_hash);
   };
   co_return co_await retry_while_fenced(context.connection, parameters.key, parameters.deadline,
                                         attempt);
