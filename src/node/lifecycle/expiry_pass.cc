@@ -65,18 +65,19 @@ Task<Status> ExpiryPass::run_scans() {
       KeyKind::kUpload, [](const LifecycleRule& rule) { return rule.upload_days.has_value(); },
       [this](ListEntry entry) { return expire_upload(std::move(entry)); });
   std::vector<ListEntry> history;
-  const auto add_version = [&](ListEntry entry) -> Task<> {
-    if (!history.empty() && get_object_name(KeyKind::kVersion, history.front().name) !=
-                                get_object_name(KeyKind::kVersion, entry.name))
-      co_await expire_versions(std::exchange(history, {}));
-    history.push_back(std::move(entry));
-  };
   co_await scan_index(
       KeyKind::kVersion,
       [](const LifecycleRule& rule) { return rule.noncurrent_days || rule.expires_markers(); },
-      add_version);
+      [&](ListEntry entry) { return append_version(history, std::move(entry)); });
   if (!history.empty()) co_await expire_versions(std::move(history));
   co_return last_failure_;
+}
+
+Task<> ExpiryPass::append_version(std::vector<ListEntry>& history, ListEntry entry) {
+  if (!history.empty() && get_object_name(KeyKind::kVersion, history.front().name) !=
+                              get_object_name(KeyKind::kVersion, entry.name))
+    co_await expire_versions(std::exchange(history, {}));
+  history.push_back(std::move(entry));
 }
 
 Task<> ExpiryPass::scan_index(KeyKind kind, bool (*is_selected)(const LifecycleRule&),

@@ -35,6 +35,8 @@ class ExpiryPass {
                     EntryHandler handle_entry);
   Task<> expire_object(ListEntry entry);
   Task<> expire_upload(ListEntry entry);
+  // Expires and clears `history` first if `entry` has another name.
+  Task<> append_version(std::vector<ListEntry>& history, ListEntry entry);
   // `versions` are the local ones of one name.
   Task<> expire_versions(std::vector<ListEntry> versions);
   Task<Result<std::vector<ListEntry>>> list_history(ObjectKey key);

@@ -35,20 +35,22 @@ Task<Result<std::vector<RestoredKey>>> BucketRestore::restore_next_keys() {
 
   std::vector<RestoredKey> keys(plans_.size() - (is_last_plan_open ? 1 : 0));
   std::size_t next_index = 0;
-  const auto run_worker = [&]() -> Task<> {
-    while (next_index < keys.size()) {
-      const std::size_t index = next_index++;
-      const KeyPlan& plan = plans_[index];
-      keys[index] = {plan.latest.name, co_await restore_key(plan),
-                     is_object(plan.source) ? std::optional(get_version_id(*plan.source->extension))
-                                            : std::nullopt};
-    }
-  };
   TaskScope workers;
-  for (int count = 0; count < kConcurrentKeyCount; ++count) workers.spawn(run_worker());
+  for (int count = 0; count < kConcurrentKeyCount; ++count)
+    workers.spawn(run_worker(keys, next_index));
   co_await workers.join_all();
   plans_.erase(plans_.begin(), plans_.begin() + std::ssize(keys));
   co_return keys;
+}
+
+Task<> BucketRestore::run_worker(std::vector<RestoredKey>& keys, std::size_t& next_index) {
+  while (next_index < keys.size()) {
+    const std::size_t index = next_index++;
+    const KeyPlan& plan = plans_[index];
+    keys[index] = {plan.latest.name, co_await restore_key(plan),
+                   is_object(plan.source) ? std::optional(get_version_id(*plan.source->extension))
+                                          : std::nullopt};
+  }
 }
 
 Task<Result<RestoreOutcome>> BucketRestore::restore_key(const KeyPlan& plan) {

@@ -40,6 +40,8 @@ class BucketRestore {
     std::optional<ListEntry> source;  // The latest version up to the time.
   };
 
+  // Restores the plans from `next_index` on, which all workers share, and fills `keys`.
+  Task<> run_worker(std::vector<RestoredKey>& keys, std::size_t& next_index);
   Task<Result<RestoreOutcome>> restore_key(const KeyPlan& plan);
   ObjectKey make_key(const ListEntry& entry) const;
 

@@ -308,39 +308,40 @@ Task<Result<std::vector<VersionEntry>>> VersionWorkload::run_listing(
   co_return entries;
 }
 
-void VersionWorkload::require_success(const char* goal,
-                                      const std::function<Task<Status>()>& make_task) {
+void VersionWorkload::require_success(const char* goal, Task<Status> task) {
   if (!cluster_.report.violation.empty()) return;
-  const Status status = cluster_.simulator.run_task(*cluster_.get_operator().process, make_task());
+  const Status status =
+      cluster_.simulator.run_task(*cluster_.get_operator().process, std::move(task));
   if (!status)
     cluster_.report.add_violation("liveness: after convergence, {} fails: {}", goal,
                                   status.error().message);
 }
 
-void VersionWorkload::check_histories() {
-  Machine& machine = cluster_.get_operator();
-  require_success("the reading of all versions", [&]() -> Task<Status> {
-    const auto entries = co_await run_listing(machine, std::nullopt);
-    DODECA_CO_RETURN_IF_ERROR(entries);
-    for (const VersionEntry& entry : *entries) {
-      const int index = std::stoi(entry.name.substr(1));
-      const auto reader = co_await machine.client->open_object(
-          make_version_key(make_key(index), get_version_id(*entry.extension)), {});
-      // A failed removal of a null version can take effect only now, which the history must
-      // explain.
-      if (has_error_code(reader, ErrorCode::kNotFound) && entry.extension.is_default()) {
-        DODECA_CO_RETURN_IF_ERROR(
-            co_await run_version_operation(machine, index, kReadVersion, kNullTarget));
-        continue;
-      }
-      DODECA_CO_RETURN_IF_ERROR(reader);
-      DODECA_CO_RETURN_IF_ERROR(co_await verify_content(**reader));
-      cluster_.report.count_event("versions: final version");
+Task<Status> VersionWorkload::read_all_versions(Machine& machine) {
+  const auto entries = co_await run_listing(machine, std::nullopt);
+  DODECA_CO_RETURN_IF_ERROR(entries);
+  for (const VersionEntry& entry : *entries) {
+    const int index = std::stoi(entry.name.substr(1));
+    const auto reader = co_await machine.client->open_object(
+        make_version_key(make_key(index), get_version_id(*entry.extension)), {});
+    // A failed removal of a null version can take effect only now, which the history must
+    // explain.
+    if (has_error_code(reader, ErrorCode::kNotFound) && entry.extension.is_default()) {
+      DODECA_CO_RETURN_IF_ERROR(
+          co_await run_version_operation(machine, index, kReadVersion, kNullTarget));
+      continue;
     }
-    for (std::size_t index = 0; index < names_.size(); ++index)
-      DODECA_CO_RETURN_IF_ERROR(co_await read_head(machine, index));
-    co_return Status{};
-  });
+    DODECA_CO_RETURN_IF_ERROR(reader);
+    DODECA_CO_RETURN_IF_ERROR(co_await verify_content(**reader));
+    cluster_.report.count_event("versions: final version");
+  }
+  for (std::size_t index = 0; index < names_.size(); ++index)
+    DODECA_CO_RETURN_IF_ERROR(co_await read_head(machine, index));
+  co_return Status{};
+}
+
+void VersionWorkload::check_histories() {
+  require_success("the reading of all versions", read_all_versions(cluster_.get_operator()));
   for (std::size_t index = 0; index < names_.size() && cluster_.report.violation.empty(); ++index) {
     NameState& state = names_[index];
     const std::vector<VersionAccess> history(state.history.begin(), state.history.end());
@@ -359,35 +360,36 @@ void VersionWorkload::check_histories() {
   }
 }
 
-void VersionWorkload::remove_all_versions() {
-  Machine& machine = cluster_.get_operator();
-  require_success("the removal of all versions", [&]() -> Task<Status> {
-    VersionClient client(*machine.connection, *machine.client);
-    // A ballot can finish an interrupted write, which the next listing shows.
-    while (true) {
-      const auto entries = co_await run_listing(machine, std::nullopt);
-      DODECA_CO_RETURN_IF_ERROR(entries);
-      if (entries->empty()) co_return Status{};
-      const Status status = co_await delete_bucket(*machine.connection, kBucket, {});
-      if (!has_error_code(status, ErrorCode::kFailedPrecondition))
-        co_return make_error(ErrorCode::kCorruption,
-                             "the deletion of a bucket with versions is not refused");
-      for (const VersionEntry& entry : *entries) {
-        const ObjectKey key =
-            make_version_key({kBucket, entry.name}, get_version_id(*entry.extension));
-        auto version = co_await client.remove_version(key);
-        if (has_error_code(version, ErrorCode::kPermissionDenied)) {
-          DODECA_CO_RETURN_IF_ERROR(
-              co_await client.revise_version(key, [](ObjectAttributes& attributes) {
-                attributes.lock = {};
-                return true;
-              }));
-        } else {
-          DODECA_CO_RETURN_IF_ERROR(version);
-        }
+Task<Status> VersionWorkload::run_removals(Machine& machine) {
+  VersionClient client(*machine.connection, *machine.client);
+  // A ballot can finish an interrupted write, which the next listing shows.
+  while (true) {
+    const auto entries = co_await run_listing(machine, std::nullopt);
+    DODECA_CO_RETURN_IF_ERROR(entries);
+    if (entries->empty()) co_return Status{};
+    const Status status = co_await delete_bucket(*machine.connection, kBucket, {});
+    if (!has_error_code(status, ErrorCode::kFailedPrecondition))
+      co_return make_error(ErrorCode::kCorruption,
+                           "the deletion of a bucket with versions is not refused");
+    for (const VersionEntry& entry : *entries) {
+      const ObjectKey key =
+          make_version_key({kBucket, entry.name}, get_version_id(*entry.extension));
+      auto version = co_await client.remove_version(key);
+      if (has_error_code(version, ErrorCode::kPermissionDenied)) {
+        DODECA_CO_RETURN_IF_ERROR(
+            co_await client.revise_version(key, [](ObjectAttributes& attributes) {
+              attributes.lock = {};
+              return true;
+            }));
+      } else {
+        DODECA_CO_RETURN_IF_ERROR(version);
       }
     }
-  });
+  }
+}
+
+void VersionWorkload::remove_all_versions() {
+  require_success("the removal of all versions", run_removals(cluster_.get_operator()));
 }
 
 }  // namespace dodeca

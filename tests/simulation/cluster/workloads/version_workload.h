@@ -50,8 +50,10 @@ class VersionWorkload {
   std::uint64_t record_version(int name_index, const std::string& etag,
                                const VersionExtension& extension);
   ObjectKey make_key(int name_index) const;
-  // Runs a task of the operator's process until it succeeds.
-  void require_success(const char* goal, const std::function<Task<Status>()>& make_task);
+  Task<Status> read_all_versions(Machine& machine);
+  Task<Status> run_removals(Machine& machine);
+  // Runs `task` in the operator's process, and reports its failure as a violation.
+  void require_success(const char* goal, Task<Status> task);
 
   SimulatedCluster& cluster_;
   Random& random_;
