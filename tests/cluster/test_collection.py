@@ -58,10 +58,11 @@ def test_interrupted_uploads_are_freed_while_a_leased_rack_is_stopped(
     objects = cluster.create_objects()
     cluster.request_lease("r12")
     cluster.control_processes("stop", "r12")
-    headers = {"Content-Length": str(32 * MIB), "X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD"}
-    for index in range(8):
+    headers = {"Content-Length": str(256 * MIB), "X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD"}
+    # A gateway sends only whole stripes of up to 64 MiB.
+    for index in range(2):
         client = HttpClient(cluster.read_description())
-        client.start_request("PUT", f"/{objects.bucket}/{index}", bytes(16 * MIB), headers)
+        client.start_request("PUT", f"/{objects.bucket}/{index}", bytes(130 * MIB), headers)
         client.connection.close()
     wait_until(lambda: measure_segment_bytes(cluster, NODES[0]) > 10 * MIB, "blocks are stored")
 
