@@ -1,6 +1,6 @@
 # Links to blobs in other placement groups: the model
 
-Nothing here is built. `tests/models/blob_links.pml` checks the rules; `pytest tests/models -k blob_links` runs it.
+This design was not built; [tails](tails.md) replace it. Its model is `tests/models/blob_links.pml` of commit 9a00ba7f.
 
 ## Problem
 

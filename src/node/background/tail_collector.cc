@@ -19,18 +19,21 @@ constexpr Duration kEmptyPassInterval = 5min;
 constexpr Duration kCheckInterval = 20ms;
 constexpr std::size_t kScanPageSize = 256;
 
+Task<Result<CheckAnchorResponse>> check_anchor(const ServiceContext& node,
+                                               CheckAnchorRequest request) {
+  const auto look_up_anchor = [&](ShardState& shard) -> Result<CheckAnchorResponse> {
+    const Result<bool> is_in_use = node.store.is_blob_in_use(shard.id, request.anchor);
+    DODECA_RETURN_IF_ERROR(is_in_use);
+    return CheckAnchorResponse{shard.is_synced(), *is_in_use};
+  };
+  co_return co_await node.run_fenced_lookup(request.header, look_up_anchor);
+}
+
 }  // namespace
 
 TailCollector::TailCollector(const ServiceContext& node) : node_(node) {
-  using Reply = Result<CheckAnchorResponse>;
   node_.server.register_handler<CheckAnchorRequest>(
-      handlers_, [this](CheckAnchorRequest request) -> Task<Reply> {
-        co_return co_await node_.run_fenced_lookup(request.header, [&](ShardState& shard) -> Reply {
-          const Result<bool> is_in_use = node_.store.is_blob_in_use(shard.id, request.anchor);
-          DODECA_RETURN_IF_ERROR(is_in_use);
-          return CheckAnchorResponse{shard.is_synced(), *is_in_use};
-        });
-      });
+      handlers_, [&node](CheckAnchorRequest request) { return check_anchor(node, request); });
   collection_task_.spawn(run_collection());
 }
 

@@ -22,19 +22,21 @@ Task<Status> link_tail(ObjectClient& client, const WriteRecord& source, std::siz
   co_return co_await client.link_blobs(std::move(tail_key), std::move(tail->blobs), {});
 }
 
+// Links every kMaxConcurrentLinkCount-th tail from `index` on, until `status` is an error.
+Task<> run_link_worker(ObjectClient& client, const WriteRecord& source, const HeadWriter& head,
+                       std::size_t index, Status& status) {
+  for (; status && index < head.get_anchor().manifest->tails.size();
+       index += kMaxConcurrentLinkCount) {
+    const Status result = co_await link_tail(client, source, index, head.get_tail_key(index));
+    if (status) status = result;
+  }
+}
+
 Task<Status> link_tails(ObjectClient& client, const WriteRecord& source, const HeadWriter& head) {
-  const std::size_t tail_count = head.get_anchor().manifest->tails.size();
-  std::size_t next_index = 0;
   Status status;
-  const auto run_worker = [&]() -> Task<> {
-    while (status && next_index < tail_count) {
-      const std::size_t index = next_index++;
-      const Status result = co_await link_tail(client, source, index, head.get_tail_key(index));
-      if (status) status = result;
-    }
-  };
   TaskScope workers;
-  for (std::size_t count = 0; count < kMaxConcurrentLinkCount; ++count) workers.spawn(run_worker());
+  for (std::size_t index = 0; index < kMaxConcurrentLinkCount; ++index)
+    workers.spawn(run_link_worker(client, source, head, index, status));
   co_await workers.join_all();
   co_return status;
 }

@@ -8,7 +8,7 @@ namespace dodeca {
 
 struct ReencodingOptions {
   BlobLayout layout = kLongestLayout;
-  std::uint64_t min_tail_size = 256 << 20;  // A multiple of the layout's stripe size.
+  std::uint64_t min_tail_size = 256 << 20;  // Each tail but the last has a multiple of it.
   int min_piece_count = kSlotCount;  // Of each tail, and of the available slots of each group.
   // Awaited for each batch of the object's bytes. May be empty.
   std::function<Task<>(std::uint64_t size)> pace_bytes;

@@ -156,6 +156,7 @@ Task<Status> TailWorkload::revise_object(Machine& gateway, int key_index) {
 Task<Status> TailWorkload::read_object(Machine& gateway, int key_index, ByteRange range) {
   const std::uint64_t start_time = ++sequence_number_;
   std::vector<std::size_t> label_counts;
+  label_counts.reserve(values_.size());
   for (const Value& value : values_) label_counts.push_back(value.labels.size());
   const auto reader = co_await gateway.client->open_object(get_key(key_index), range);
   if (!has_error_code(reader, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(reader);

@@ -100,6 +100,16 @@ TEST_F(TailTest, CopyOutlivesTheBucketOfItsSourceAndTheLossOfEveryDisk) {
   expect_content(copy);
 }
 
+TEST_F(TailTest, CopyOfManyTailsLinksEachOfThem) {
+  ASSERT_TRUE(reencode_key(source_, {BlobLayout{}, kMaxBlockSize}));
+  ASSERT_TRUE(copy_record(get_record(source_), copy_));
+  EXPECT_EQ(get_record(copy_).blobs.at(0).manifest->tails.size(), 57);
+  delete_key(source_);
+  wait_for_collection();
+  EXPECT_EQ(count_stored_objects(), 1);
+  expect_content(copy_);
+}
+
 TEST_F(TailTest, CopyOfAFreedSourceFailsWithoutAnEffect) {
   ASSERT_TRUE(copy_record(get_record(source_), copy_));
   const std::array records = {get_record(source_), get_record(copy_)};
@@ -171,9 +181,9 @@ TEST_F(TailTest, ReencodingKeepsTheOldBlobsUnlessEachNewPieceIsVerified) {
   const WriteRecord original = get_record(source_);
   ReencodingOptions options = kShortTails;
   Machine& node = *cluster_.get_nodes()[3];
-  options.pace_bytes = [&](std::uint64_t /*size*/) -> Task<> {
+  options.pace_bytes = [&](std::uint64_t /*size*/) {
     cluster_.simulator.schedule_event(0s, [&] { cluster_.set_free_bytes(node, 0); });
-    co_return;
+    return machine_.process->yield_to_event_loop();
   };
   EXPECT_FALSE(reencode_key(source_, options));
   EXPECT_EQ(get_record(source_).blobs, original.blobs);
@@ -211,13 +221,17 @@ TEST_F(TailTest, TagChangeAtAnyStepOfAReencodingTakesEffect) {
   EXPECT_EQ(cluster_.read_object("source"), 100);
 }
 
-TEST_F(TailTest, ReencodingUndoesNoOverwrite) {
-  const WriteRecord original = get_record(source_);
+Task<> delete_object(ObjectClient& client, ObjectKey key) {
+  EXPECT_TRUE(co_await client.delete_object(std::move(key)));
+}
+
+TEST_F(TailTest, ReencodingUndoesNoDeletion) {
   ReencodingOptions options = kShortTails;
   std::uint64_t paced_size = 0;
-  options.pace_bytes = [&](std::uint64_t size) -> Task<> {
-    if ((paced_size += size) == content_.size())
-      EXPECT_TRUE(co_await client_.delete_object(source_));
+  options.pace_bytes = [&](std::uint64_t size) {
+    paced_size += size;
+    return paced_size == content_.size() ? delete_object(client_, source_)
+                                         : machine_.process->yield_to_event_loop();
   };
   EXPECT_TRUE(has_error_code(reencode_key(source_, options), ErrorCode::kNotFound));
   EXPECT_TRUE(has_error_code(run_task(client_.get_record(source_)), ErrorCode::kNotFound));
