@@ -23,9 +23,10 @@ Json convert_key(const KeyStatus& key) {
           {"expiry_time", key.expiry_time ? Json(format_timestamp(*key.expiry_time)) : Json()}};
 }
 
-const char* describe_access(const KeyScope& scope) {
-  if (scope.is_read_only) return "read-only";
-  return scope.is_append_only ? "append-only" : "read-write";
+const char* describe_access(const KeyStatus& key) {
+  if (key.scope.is_read_only) return "read-only";
+  if (key.scope.is_append_only) return "append-only";
+  return key.user.empty() ? "read-write" : "by policy";
 }
 
 // Appends the parameters that describe a new key.
@@ -111,7 +112,7 @@ Result<Report> run_list(AdminClient& client, const Arguments& /*arguments*/) {
   TableRows rows;
   for (const KeyStatus& key : response->keys) {
     const std::string buckets = fmt::to_string(fmt::join(key.scope.buckets, ","));
-    rows.push_back({key.access_key, format_timestamp(key.creation_time), describe_access(key.scope),
+    rows.push_back({key.access_key, format_timestamp(key.creation_time), describe_access(key),
                     buckets.empty() ? "(all)" : buckets, key.scope.prefix, key.user,
                     key.expiry_time ? format_timestamp(*key.expiry_time) : "", key.description});
   }

@@ -184,9 +184,9 @@ class MonitorServer {
 
   Task<Result<ClusterOverview>> serve_overview() {
     DODECA_CO_RETURN_IF_ERROR(co_await leader_.confirm_leadership());
-    Result<UsageReport> usage = co_await usage_service_.handle_request({});
+    std::optional<UsageReport> usage = co_await usage_service_.find_recent_report();
     ClusterOverview overview = co_await make_cluster_overview(context_, leader_);
-    if (usage) overview.usage = std::move(*usage);
+    overview.usage = std::move(usage);
     co_return overview;
   }
 

@@ -56,12 +56,14 @@ def test_usage_follows_every_kind_of_write_and_the_loss_of_owners(
     wait_for_usage(cluster, "bucket", BUCKET, 44, size)
 
     cluster.run_command("user", "create", "news", f"--own-bucket={BUCKET}")
+    cluster.run_command("bucket", "set", BUCKET, "--max-objects=1000")
     wait_for_usage(cluster, "user", "news", 44, size)
     monitoring = MonitoringClient(cluster)
     assert fetch_url(monitoring.get_url("mon1", "/usage")).status == 401
-    assert "Largest buckets" in monitoring.fetch_text("mon1", "/")
+    wait_until(lambda: "Largest buckets" in monitoring.fetch_text("mon1", "/"), "the page has it")
     metrics = monitoring.fetch_metrics(cluster.get_leader(), "/usage")
     assert metrics[f'dodeca_bucket_size_bytes{{bucket="{BUCKET}"}}'] == size
+    assert metrics[f'dodeca_bucket_max_objects{{bucket="{BUCKET}"}}'] == 1000
     assert metrics['dodeca_user_objects{user="news"}'] == 44
 
     cluster.control_processes("kill", "r11n01", "r12n01")

@@ -1,5 +1,6 @@
 #include "monitor/services/usage_service.h"
 
+#include "bucket/quota_section.h"
 #include "map/availability.h"
 #include "map/id_ranges.h"
 #include "map/identity_change.h"
@@ -10,6 +11,8 @@ namespace {
 
 // A node answers from memory.
 constexpr Duration kNodeTimeout = 500ms;
+constexpr Duration kMaxDashboardWait = 200ms;
+constexpr Duration kMaxDashboardAge = 15s;
 
 using Assignment = std::map<NodeId, std::vector<GroupId>>;
 
@@ -41,6 +44,29 @@ UsageReport make_report(const ClusterMap& map, BucketUsages usages) {
     if (!bucket.owner.empty()) report.users[bucket.owner] += usages[bucket.id];
   }
   return report;
+}
+
+Limits find_bucket_limits(const MonitorState& state, const Bucket& bucket) {
+  const auto configuration = state.bucket_configurations.find(get_configuration_id(bucket));
+  if (configuration == state.bucket_configurations.end()) return {};
+  const auto document = configuration->second.find(std::string(QuotaSection::kName));
+  if (document == configuration->second.end()) return {};
+  return deserialize<Limits>(document->second).value_or(Limits());
+}
+
+// `kind` is "bucket" or "user".
+void write_usage(std::string_view kind, std::string_view name, const BucketUsage& usage,
+                 const Limits& limits, MetricsWriter& writer) {
+  const auto add_gauge = [&](std::string_view suffix, std::string_view help, std::uint64_t value) {
+    writer.add_gauge(fmt::format("dodeca_{}_{}", kind, suffix), help, value, {{kind, name}});
+  };
+  add_gauge("objects", "Objects and noncurrent versions.", usage.object_count);
+  add_gauge("size_bytes", "Bytes of objects, versions and open uploads, without parity.",
+            usage.size_bytes);
+  for (const char* limit_name : {kObjectLimit, kSizeLimit}) {
+    if (const std::uint64_t limit = get_limit(limits, limit_name); limit > 0)
+      add_gauge(limit_name, "The quota.", limit);
+  }
 }
 
 }  // namespace
@@ -80,14 +106,31 @@ Task<Result<BucketUsages>> UsageService::collect_usage() {
   co_return sums;
 }
 
+Task<> UsageService::update_report() {
+  Result<BucketUsages> usages = co_await collect_usage();
+  report_ = std::move(usages).map(std::bind_front(make_report, std::cref(context_.map)));
+  report_time_ = context_.get_time();
+  is_updating_ = false;
+  updated_.notify_all();
+}
+
+bool UsageService::request_update() {
+  if (report_time_ + kUsageInterval <= context_.get_time() && !std::exchange(is_updating_, true))
+    tasks_.spawn(update_report());
+  return is_updating_;
+}
+
+Task<std::optional<UsageReport>> UsageService::find_recent_report() {
+  if (!check_identity_support(context_.map)) co_return std::nullopt;
+  if (request_update())
+    co_await updated_.wait_until(context_.runtime, context_.get_time() + kMaxDashboardWait);
+  if (!report_ || report_time_ + kMaxDashboardAge < context_.get_time()) co_return std::nullopt;
+  co_return *report_;
+}
+
 Task<Result<UsageReport>> UsageService::handle_request(GetBucketUsageRequest request) {
   DODECA_CO_RETURN_IF_ERROR(check_identity_support(context_.map));
-  const Semaphore::Permit permit = co_await collection_mutex_.acquire();
-  if (report_time_ + kUsageInterval <= context_.get_time()) {
-    Result<BucketUsages> usages = co_await collect_usage();
-    report_ = std::move(usages).map(std::bind_front(make_report, std::cref(context_.map)));
-    report_time_ = context_.get_time();
-  }
+  if (request_update()) co_await updated_.wait();
   if (!report_ || !request.bucket) co_return report_;
   UsageReport report;
   const auto bucket = context_.map.buckets.find(*request.bucket);
@@ -103,18 +146,16 @@ Task<Status> UsageService::write_metrics(MetricsWriter& writer) {
   if (!context_.check_leadership()) co_return {};
   const Result<UsageReport> report = co_await handle_request({});
   DODECA_CO_RETURN_IF_ERROR(report);
+  const ClusterMap& map = context_.map;
   for (const auto& [name, usage] : report->buckets) {
-    writer.add_gauge("dodeca_bucket_objects", "Objects and noncurrent versions in a bucket.",
-                     usage.object_count, {{"bucket", name}});
-    writer.add_gauge("dodeca_bucket_size_bytes",
-                     "Bytes of those and of open uploads, without parity.", usage.size_bytes,
-                     {{"bucket", name}});
+    if (const auto bucket = map.buckets.find(name); bucket != map.buckets.end())
+      write_usage("bucket", name, usage, find_bucket_limits(context_.state, bucket->second),
+                  writer);
   }
   for (const auto& [name, usage] : report->users) {
-    writer.add_gauge("dodeca_user_objects", "Objects and noncurrent versions in a user's buckets.",
-                     usage.object_count, {{"user", name}});
-    writer.add_gauge("dodeca_user_size_bytes", "Bytes in a user's buckets, without parity.",
-                     usage.size_bytes, {{"user", name}});
+    if (const auto user = map.identities.find(make_user_identity(name));
+        user != map.identities.end())
+      write_usage("user", name, usage, user->second.limits, writer);
   }
   co_return {};
 }

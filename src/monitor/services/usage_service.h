@@ -13,16 +13,24 @@ class UsageService {
       : context_(context), rpc_client_(rpc_client) {}
 
   Task<Result<UsageReport>> handle_request(GetBucketUsageRequest request);
+  // For the dashboard, which must not wait for nodes that are stalled. It may return an earlier
+  // report.
+  Task<std::optional<UsageReport>> find_recent_report();
   Task<Status> write_metrics(MetricsWriter& writer);
 
  private:
   Task<Result<BucketUsages>> collect_usage();
+  Task<> update_report();
+  // Starts an update if the report is old, and returns whether one is running.
+  bool request_update();
 
   LeaderContext& context_;
   RpcClient& rpc_client_;
-  Semaphore collection_mutex_{1};
+  bool is_updating_ = false;
   Result<UsageReport> report_;
   TimePoint report_time_ = TimePoint::min();
+  Notifier updated_;
+  TaskScope tasks_;
 };
 
 }  // namespace dodeca
