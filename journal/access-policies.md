@@ -50,7 +50,8 @@ Instructions per cached GET of 4 KiB, one at a time, by callgrind over 300 reque
 
 Users and roles are in the map, with their policies, up to 2 MiB. [Bucket settings](bucket-configuration.md) left the map because each
 log entry copies it. The placement table is larger than this limit, and the keys, which must change together with their users, are there already.
-A change names the revision that it was derived from, so a delayed one undoes no later one.
+A change names the revision that it was derived from, so one that is delayed on its way to the leader undoes no later one. We took that for enough. A model-run tester then paused a
+gateway with a PutUserPolicy in its socket: it read the revision after the pause, and replaced a later denial. These changes now pass the leader's table of arrivals, like those of buckets.
 
 Keys are administered through IAM on the gateways, because `aws iam` exists and a policy can already express who may do what. A second secret
 for the monitors' protocol would have needed a check in every handler.
@@ -84,7 +85,7 @@ account. The others are one user that may only create and list buckets.
 
 ## Open
 
-- Nobody but the author has searched for a request that a policy should deny.
+- No independent search for a request that a policy should deny is recorded here.
 - A change of tags or of an ACL is authorized on the version that it read, and applied to later revisions of that version.
 - Matching takes up to the size of the policy times 2 KiB of a header. Only a policy that was written for it comes near that.
 - A form upload needs a signature even if the policy allows everybody to upload.

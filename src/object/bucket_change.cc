@@ -33,6 +33,23 @@ Task<Result<Epoch>> send_request(ClusterConnection& connection, Request request,
   co_return response->epoch;
 }
 
+// The leader may take `extra_time` beyond `deadline` for its response.
+template <class Request>
+Task<Result<Epoch>> send_with_arrival(ClusterConnection& connection, Request request,
+                                      const Requester* requester, TimePoint deadline,
+                                      Duration extra_time) {
+  while (true) {
+    if (requester != nullptr) {
+      const Result<LeaderArrival> arrival =
+          co_await fetch_arrival(connection, requester->get_arrival(), deadline);
+      DODECA_CO_RETURN_IF_ERROR(arrival);
+      request.arrival = *arrival;
+    }
+    const Result<Epoch> epoch = co_await send_request(connection, request, deadline + extra_time);
+    if (!has_error_code(epoch, ErrorCode::kStaleEpoch)) co_return epoch;
+  }
+}
+
 Task<Result<Epoch>> send_version3_request(ClusterConnection& connection,
                                           ChangeBucketRequest::Change change, TimePoint deadline) {
   if (auto* creation = std::get_if<CreateBucketRequest>(&change))
@@ -65,17 +82,15 @@ Task<Result<Epoch>> change_bucket(ClusterConnection& connection, ChangeBucketReq
                                       std::holds_alternative<SetBucketVersioning>(change)
                                   ? kMaxPersistenceTime
                                   : 0s;
-  ChangeBucketRequest request{std::move(change)};
-  while (true) {
-    if (requester != nullptr) {
-      const Result<LeaderArrival> arrival =
-          co_await fetch_arrival(connection, requester->get_arrival(), deadline);
-      DODECA_CO_RETURN_IF_ERROR(arrival);
-      request.arrival = *arrival;
-    }
-    const Result<Epoch> epoch = co_await send_request(connection, request, deadline + extra_time);
-    if (!has_error_code(epoch, ErrorCode::kStaleEpoch)) co_return epoch;
-  }
+  co_return co_await send_with_arrival(connection, ChangeBucketRequest{std::move(change)},
+                                       requester, deadline, extra_time);
+}
+
+Task<Result<Epoch>> change_identity(ClusterConnection& connection, ChangeIdentityRequest request,
+                                    const Requester& requester) {
+  return send_with_arrival(connection, std::move(request), &requester,
+                           connection.get_runtime().get_time() + kChangeTimeout,
+                           kMaxPersistenceTime);
 }
 
 }  // namespace dodeca

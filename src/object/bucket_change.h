@@ -2,7 +2,7 @@
 
 #include "cluster/cluster_connection.h"
 #include "object/requester.h"
-#include "protocol/bucket_protocol.h"
+#include "protocol/identity_protocol.h"
 
 namespace dodeca {
 
@@ -11,5 +11,8 @@ namespace dodeca {
 // that of `requester`, which may be null.
 Task<Result<Epoch>> change_bucket(ClusterConnection& connection, ChangeBucketRequest::Change change,
                                   const Requester* requester);
+// The same for a user or a role. Requires: kFeatureVersion4.
+Task<Result<Epoch>> change_identity(ClusterConnection& connection, ChangeIdentityRequest request,
+                                    const Requester& requester);
 
 }  // namespace dodeca

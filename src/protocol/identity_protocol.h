@@ -1,7 +1,7 @@
 #pragma once
 
 #include "map/identity_change.h"
-#include "protocol/monitor_protocol.h"
+#include "protocol/bucket_protocol.h"
 
 namespace dodeca {
 
@@ -13,6 +13,8 @@ struct ChangeIdentityRequest {
 
   IdentityChange change;
   ChangeOrigin origin;
+  std::optional<LeaderArrival>
+      arrival;  // As in ChangeBucketRequest. The default is the present time.
 };
 
 // A leader of an older release would ignore the user and the expiry time of a new key.

@@ -43,7 +43,7 @@ Task<HttpResponse> S3Service::handle_request(const HttpRequest& request, HttpExc
   WriteRequester requester(runtime_, backend_, request, exchange, record.start_time);
   const bool is_for_identity = identity_service_ && is_identity_request(*s3_request);
   S3Result<HttpResponse> result = co_await (
-      is_for_identity               ? identity_service_->run_operation(exchange, record)
+      is_for_identity               ? identity_service_->run_operation(exchange, record, requester)
       : request.method == "OPTIONS" ? answer_preflight(backend_, *s3_request)
                                     : run_operation(exchange, form.get(), record, requester));
   if (const AttemptTracker& attempts = requester.get_attempt_tracker(); attempts.is_retry()) {

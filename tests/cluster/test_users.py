@@ -1,8 +1,10 @@
 """Users, their keys, roles and rates, through the CLI and boto3."""
 
 import json
+import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -21,11 +23,11 @@ UNKNOWN_KEY = (403, "InvalidAccessKeyId")
 ARN_PREFIX = "arn:aws:iam::000000000000:"
 
 
-def connect(cluster: ObservedCluster, service: str, key: JsonObject) -> Any:
+def connect(cluster: ObservedCluster, service: str, key: JsonObject, gateway_index: int = 0) -> Any:
     """`key` has the names of IAM."""
     return boto3.session.Session().client(
         service,
-        endpoint_url=cluster.read_description()["endpoints"][0],
+        endpoint_url=cluster.read_description()["endpoints"][gateway_index],
         region_name=REGION,
         aws_access_key_id=key["AccessKeyId"],
         aws_secret_access_key=key["SecretAccessKey"],
@@ -157,6 +159,39 @@ def test_session_has_the_rights_of_its_role_until_its_source_key_is_revoked(
     cluster.run_command("key", "revoke", source_key["access_key"])
     assert capture_error(make_reader(session, "a")) == UNKNOWN_KEY
     assert send_unsigned_request(description, "GET", url).status == 403
+
+
+@pytest.mark.parametrize("later_client", ["iam", "cli"])
+def test_delayed_allowance_does_not_replace_a_later_denial(
+    start_cluster: ClusterFactory, scratch_directory: Path, later_client: str
+) -> None:
+    cluster = start_cluster("--groups=16", "--gateways=2", "--gateway-threads=1")
+    key = convert_key(create_user(cluster, "admin", make_policy("iam:*", "*")))
+    delayed_iam, iam = (connect(cluster, "iam", key, index) for index in (0, 1))
+    iam.create_user(UserName="news")
+    names = {"UserName": "news", "PolicyName": "default"}
+    allowance = make_policy("s3:*", "*")
+    denial = allowance.replace("Allow", "Deny")
+    request_sent = threading.Event()
+    delayed_iam.meta.events.register("before-send", lambda **_: request_sent.set())
+    cluster.control_processes("pause", "gw1")
+    with ThreadPoolExecutor() as executor:
+        error = executor.submit(
+            capture_error, lambda: delayed_iam.put_user_policy(**names, PolicyDocument=allowance)
+        )
+        try:
+            assert request_sent.wait(30)
+            time.sleep(1.5)  # Requests within 250 ms count as concurrent.
+            if later_client == "iam":
+                iam.put_user_policy(**names, PolicyDocument=denial)
+            else:
+                path = scratch_directory / "denial.json"
+                path.write_text(denial)
+                cluster.run_command("user", "set", "news", f"--policy-file={path}")
+        finally:
+            cluster.control_processes("resume", "gw1")
+        assert error.result()[0] == 503
+    assert iam.get_user_policy(**names)["PolicyDocument"] == json.loads(denial)
 
 
 def test_key_expires_and_bad_arguments_create_none(

@@ -16,10 +16,9 @@ Status BucketArrivalTable::admit_change(const std::string& bucket_name,
   LeaderArrival& latest = latest_arrivals_.put_value(bucket_name);
   if (latest.leadership_id != leadership_id) latest = {leadership_id, -kMaxAgeAtElection};
   if (arrival.max_time < latest.min_time) {
-    return make_error(
-        ErrorCode::kSuperseded,
-        "the request was delayed, and a later one may have changed bucket={} meanwhile",
-        bucket_name);
+    return make_error(ErrorCode::kSuperseded,
+                      "the request was delayed, and a later one may have changed {} meanwhile",
+                      bucket_name);
   }
   latest.min_time = std::max(latest.min_time, arrival.min_time);
   return {};

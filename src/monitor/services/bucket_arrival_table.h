@@ -6,7 +6,8 @@
 namespace dodeca {
 
 // Keeps a delayed change of a bucket from undoing a later one. It has the latest arrival of each
-// recently changed bucket, in the memory of the leader.
+// recently changed bucket, in the memory of the leader. It also serves users and roles, whose names
+// contain a slash.
 class BucketArrivalTable {
  public:
   // Returns the errors of ChangeBucketRequest. `leadership_id` is the present one.

@@ -137,6 +137,11 @@ Task<Result<EpochResponse>> CatalogService::handle_request(ChangeBucketRequest r
 Task<Result<EpochResponse>> CatalogService::handle_request(ChangeIdentityRequest request) {
   DODECA_CO_RETURN_IF_ERROR(check_identity_support(context_.map));
   DODECA_CO_RETURN_IF_ERROR(check_identity_limits(request.change, context_.map));
+  const Duration now = context_.get_time() - context_.election_time;
+  const LeaderArrival arrival =
+      request.arrival.value_or(LeaderArrival{context_.segment_id, now, now});
+  DODECA_CO_RETURN_IF_ERROR(
+      arrivals_.admit_change(request.change.name, arrival, context_.segment_id));
   const bool is_creation = request.change.base_revision == 0;
   const Result<Epoch> epoch = co_await commit_catalog_command(
       command::ChangeIdentity{std::move(request.change)}, request.origin);

@@ -1,4 +1,5 @@
 #include "http/dates.h"
+#include "object/bucket_change.h"
 #include "protocol/admin_protocol.h"
 #include "protocol/bucket_protocol.h"
 #include "protocol/identity_protocol.h"
@@ -62,20 +63,25 @@ Task<S3Result<Target>> get_target(IdentityContext& context) {
   co_return make_s3_error(kNoSuchEntity, "{} does not exist", target->name);
 }
 
+S3Failure convert_change_error(const Error& error, S3ErrorCode precondition_code) {
+  if (error.code == ErrorCode::kInvalidArgument)
+    return S3Failure(S3Error(kLimitExceeded, error.message));
+  if (error.code == ErrorCode::kFailedPrecondition)
+    return S3Failure(S3Error(precondition_code, error.message));
+  // That includes a concurrent or a later change, after which clients repeat theirs.
+  return S3Failure(error);
+}
+
+// For the change of a key, which can undo no later one.
 template <class Request>
 Task<S3Result<typename Request::Response>> call_leader(IdentityContext& context, Request request,
                                                        S3ErrorCode precondition_code) {
+  DODECA_CO_RETURN_IF_ERROR(co_await context.requester.finish_request());
   request.origin = context.record.get_change_origin();
   auto response = co_await context.connection.call_leader(
       std::move(request), context.runtime.get_time() + kChangeTimeout);
-  if (response) co_return std::move(*response);
-  const Error& error = response.error();
-  if (error.code == ErrorCode::kInvalidArgument)
-    co_return S3Failure(S3Error(kLimitExceeded, error.message));
-  if (error.code == ErrorCode::kFailedPrecondition)
-    co_return S3Failure(S3Error(precondition_code, error.message));
-  // That includes a concurrent change, which clients then repeat.
-  co_return S3Failure(error);
+  if (!response) co_return convert_change_error(response.error(), precondition_code);
+  co_return std::move(*response);
 }
 
 // `target` has the new value and the revision of the old one.
@@ -83,10 +89,13 @@ Task<S3Status> store_target(IdentityContext& context, const Target& target,
                             bool is_deletion = false) {
   IdentityChange change{target.name, target.identity->id, target.identity->revision};
   if (!is_deletion) change.value = target.identity;
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await call_leader(context, ChangeIdentityRequest{std::move(change)},
-                           is_deletion ? S3ErrorCode{409, "DeleteConflict"} : kServiceUnavailable));
-  co_return {};
+  DODECA_CO_RETURN_IF_ERROR(co_await context.requester.finish_request());
+  const Result<Epoch> epoch = co_await change_identity(
+      context.connection, {std::move(change), context.record.get_change_origin()},
+      context.requester);
+  if (epoch) co_return {};
+  co_return convert_change_error(
+      epoch.error(), is_deletion ? S3ErrorCode{409, "DeleteConflict"} : kServiceUnavailable);
 }
 
 void add_identity(IdentityContext& context, std::string_view element, const Target& target) {

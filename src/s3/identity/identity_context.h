@@ -3,6 +3,7 @@
 // What the operations of IAM and STS share.
 
 #include "cluster/cluster_connection.h"
+#include "s3/abandonment/write_requester.h"
 #include "s3/authorization/request_conditions.h"
 #include "s3/backend.h"
 #include "s3/policy/policy_parser.h"
@@ -30,6 +31,7 @@ struct IdentityContext {
   Backend& backend;
   ClusterConnection& connection;
   const AccessRecord& record;
+  WriteRequester& requester;
   RequestFacts facts;
   std::string action;  // Such as "iam:CreateUser".
   XmlWriter& result;

@@ -58,7 +58,8 @@ bool is_identity_request(const S3Request& request) {
 }
 
 Task<S3Result<HttpResponse>> IdentityService::run_operation(HttpExchange& exchange,
-                                                            AccessRecord& record) {
+                                                            AccessRecord& record,
+                                                            WriteRequester& requester) {
   const S3Result<std::string> body = co_await read_body(exchange);
   DODECA_CO_RETURN_IF_ERROR(body);
   Digest digest(DigestAlgorithm::kSha256);
@@ -83,9 +84,6 @@ Task<S3Result<HttpResponse>> IdentityService::run_operation(HttpExchange& exchan
       find_operation(authorization->service, request);
   DODECA_CO_RETURN_IF_ERROR(operation);
   const std::string_view name = record.operation = (*operation)->name;
-  // The client may have repeated the request and made later changes.
-  if (exchange.detect_hang_up())
-    co_return make_s3_error(kRequestTimeout, "the client has closed the connection");
 
   const std::string root_name = fmt::format("{}Response", name);
   const std::string result_name = fmt::format("{}Result", name);
@@ -100,6 +98,7 @@ Task<S3Result<HttpResponse>> IdentityService::run_operation(HttpExchange& exchan
       backend_,
       connection_,
       record,
+      requester,
       {request, record.http, std::move(credentials->principal), record.origin, now},
       fmt::format("{}:{}", authorization->service, name),
       xml};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/cluster_connection.h"
+#include "s3/abandonment/write_requester.h"
 #include "s3/authentication/authenticator.h"
 #include "s3/reporting/access_log.h"
 
@@ -16,7 +17,8 @@ class IdentityService {
       : backend_(backend), connection_(connection), region_(std::move(region)) {}
 
   // Serves record.request.
-  Task<S3Result<HttpResponse>> run_operation(HttpExchange& exchange, AccessRecord& record);
+  Task<S3Result<HttpResponse>> run_operation(HttpExchange& exchange, AccessRecord& record,
+                                             WriteRequester& requester);
 
  private:
   Backend& backend_;
