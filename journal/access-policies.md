@@ -83,10 +83,16 @@ account. The others are one user that may only create and list buckets.
 | `put_obj_request_obj_tag` | It adds the tag to the requests of another client than the one that it tests |
 | `deny_self_denied_policy`, and with `_confirm_header` | Skipped by the suite, which needs Ceph's accounts. The header gets 501 |
 
+A second selection, `-k '(acl or anon or object_raw or access_bucket or cors or 100_continue) and not policy and not logging and not sse_ and not bucket_acl_grant and not header_acl'`,
+passed 51 of 87, and no failure was an access that should have been denied. 16 need `public-read-write` or a grant, 8 need tenants or Signature Version 2 in headers, and 5 reduce the
+owner's own grant, which has no effect here. 2 expect CreateBucket to fail for an existing bucket, 2 an unsigned ListBuckets or 404 for a missing bucket, and 1 expects 403 for a lifetime above 7 days. The other two,
+`test_cors_origin_response` among them, were not examined.
+
 ## Open
 
 - No independent search for a request that a policy should deny is recorded here.
 - A change of tags or of an ACL is authorized on the version that it read, and applied to later revisions of that version.
 - Matching takes up to the size of the policy times 2 KiB of a header. Only a policy that was written for it comes near that.
+- The fuzz targets do not reach IAM and STS, and no simulation has users, policies or quotas.
 - A form upload needs a signature even if the policy allows everybody to upload.
 - Anonymous clients and the keys of the account have no rate.

@@ -89,6 +89,7 @@ def test_administrator_manages_users_and_keys_without_the_cluster_secret(
         Bucket=BUCKET, Policy=make_policy("s3:GetObject", "*", Principal=principal)
     )
     iam.delete_user_policy(**names)
+    assert capture_error(lambda: iam.delete_user_policy(**names)) == (404, "NoSuchEntity")
     assert make_reader(ann, "home/bob/a")() == objects.bodies["home/bob/a"]
     assert capture_error(lambda: ann.delete_object(Bucket=BUCKET, Key="home/ann/a")) == DENIED
 
@@ -103,6 +104,7 @@ def test_administrator_manages_users_and_keys_without_the_cluster_secret(
     iam.delete_access_key(UserName="ann", AccessKeyId=key["AccessKeyId"])
     assert capture_error(make_reader(ann, "home/bob/a")) == UNKNOWN_KEY
     iam.delete_user(UserName="ann")
+    assert capture_error(lambda: iam.delete_user(UserName="ann")) == (404, "NoSuchEntity")
     assert [user["name"] for user in cluster.query_json("user", "list")["users"]] == ["admin"]
     event = cluster.query_json("events", "--name=user/ann")["events"][-1]
     assert (event["code"], event["actor"]) == (

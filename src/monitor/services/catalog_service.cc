@@ -142,7 +142,7 @@ Task<Result<EpochResponse>> CatalogService::handle_request(ChangeIdentityRequest
       request.arrival.value_or(LeaderArrival{context_.segment_id, now, now});
   DODECA_CO_RETURN_IF_ERROR(
       arrivals_.admit_change(request.change.name, arrival, context_.segment_id));
-  const bool is_creation = request.change.base_revision == 0;
+  const bool is_creation = request.change.base_revision == 0 && request.change.value;
   const Result<Epoch> epoch = co_await commit_catalog_command(
       command::ChangeIdentity{std::move(request.change)}, request.origin);
   DODECA_CO_RETURN_IF_ERROR(epoch);

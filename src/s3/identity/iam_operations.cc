@@ -57,10 +57,14 @@ Task<S3Result<Target>> find_target(IdentityContext& context) {
   co_return target;
 }
 
+S3Failure make_missing_target_error(const Target& target) {
+  return make_s3_error(kNoSuchEntity, "{} does not exist", target.name);
+}
+
 Task<S3Result<Target>> get_target(IdentityContext& context) {
   S3Result<Target> target = co_await find_target(context);
   if (!target || target->identity) co_return target;
-  co_return make_s3_error(kNoSuchEntity, "{} does not exist", target->name);
+  co_return make_missing_target_error(*target);
 }
 
 S3Failure convert_change_error(const Error& error, S3ErrorCode precondition_code) {
@@ -155,10 +159,15 @@ Task<S3Status> list_identities(IdentityContext& context) {
   co_return {};
 }
 
+// A deletion of something absent also reaches the leader: an earlier attempt may have ended before
+// the nodes had stored it, and a delayed creation must not follow it.
 Task<S3Status> delete_identity(IdentityContext& context) {
-  const S3Result<Target> target = co_await get_target(context);
+  const S3Result<Target> target = co_await find_target(context);
   DODECA_CO_RETURN_IF_ERROR(target);
-  co_return co_await store_target(context, *target, /*is_deletion=*/true);
+  DODECA_CO_RETURN_IF_ERROR(co_await store_target(
+      context, {target->name, target->identity.value_or(Identity())}, /*is_deletion=*/true));
+  if (!target->identity) co_return make_missing_target_error(*target);
+  co_return {};
 }
 
 Task<S3Status> update_trust_policy(IdentityContext& context) {
@@ -203,8 +212,10 @@ Task<S3Status> get_policy(IdentityContext& context) {
 Task<S3Status> delete_policy(IdentityContext& context) {
   S3Result<Target> target = co_await get_target(context);
   DODECA_CO_RETURN_IF_ERROR(target);
-  DODECA_CO_RETURN_IF_ERROR(take_policy(context, *target));
-  co_return co_await store_target(context, *target);
+  const S3Result<std::string> policy = take_policy(context, *target);
+  DODECA_CO_RETURN_IF_ERROR(co_await store_target(context, *target));  // See delete_identity.
+  DODECA_CO_RETURN_IF_ERROR(policy);
+  co_return {};
 }
 
 Task<S3Status> list_policies(IdentityContext& context) {
