@@ -1,6 +1,6 @@
 # Read copies that the witness vouches for
 
-A design with a model, [`read_copies.pml`](../tests/models/read_copies.pml). It is not built, and no speed was measured.
+A design with a model, [`read_copies.pml`](../tests/models/read_copies.pml). [Another entry](read-copies.md) has its implementation and its speed.
 
 ## Problem
 
