@@ -37,7 +37,7 @@ The page cache serves about 7% of the bytes.
 | PUT, 2 gateway threads: runs of 8 MiB | 0.9, 1.1, 1.9 | 0.93 | 37,268 | 20,058 | 362 |
 | PUT, 12 threads: runs of 4 MiB | 0.9, 1.2, 2.8 | 0.92 | 33,017 | 19,932* | 386* |
 | Parts of 8 MiB | 1.0, 1.9, 8.7 | 0.90 | 18,691 | 12,704* | 243* |
-| The same, re-encoded on 8 nodes at once (8 objects) | 0.8, 1.1, 3.3 | 0.86 | 32,122 | 16,111 | 330 |
+| The same, re-encoded on 8 nodes at once (8 objects) | 0.8, 1.1, 2.6 | 0.88 | 34,606 | 17,701 | 352 |
 
 The marked figures are from an earlier benchmark, which stopped only one rack and downloaded once. With 12 objects, the slots of that rack decided the result: the second row had 18,985 and 22,754 in two runs.
 
@@ -59,6 +59,8 @@ stripe. The owners therefore store the last stripe while it finishes. The result
 - **The usual hedges among the 8 sources of a decoded run.** Their delay is at most 100 ms, and each source reads for 50 ms. They raised the seeks with a rack stopped from 3.3 to 3.7, and cost 3% of the viewers.
 - **Prefetching later runs only while the download waits.** One download fell to 205 to 214 MB/s. The distance now follows its rate.
 - **Small fast directories.** At 128 MiB, cold segments have 8 MiB and cut most runs: 2.8 seeks instead of 1.9. At the usual sizes they have 256 MiB.
+- **That a burst keeps a run contiguous.** Concurrent stripes interleave in the log, and a cold segment ended within each of them: 3.3 seeks and 16,111 viewers in the last row.
+  A demotion now takes a run's extents from the later log segments too. It probably still cuts the runs that are incomplete at that time.
 
 ## Not done
 

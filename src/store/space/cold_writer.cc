@@ -48,15 +48,19 @@ void add_to_manifest(ColdManifest& manifest, const LogRecord& record, const Bloc
 
 }  // namespace
 
-void ColdWriter::add_extent(const LogRecord& record, const Extent& extent) {
-  DODECA_CHECK(record.is_relocation && std::holds_alternative<BlocksMutation>(record.mutation));
+ColdWriter::SortKey ColdWriter::make_sort_key(const LogRecord& record, const Extent& extent) const {
   SortKey key{0, to_integer(record.shard.group), *record.find_id(), extent.rows.first_row,
               record.is_retained_copy()};
   if (context_.files.get_layout().is_on_slow_tier(extent.segment)) {
     std::get<0>(key) = to_integer(extent.segment);
     std::get<1>(key) = extent.offset;
   }
-  if (sources_.try_emplace(key, ColdEntry{record, extent}).second)
+  return key;
+}
+
+void ColdWriter::add_extent(const LogRecord& record, const Extent& extent) {
+  DODECA_CHECK(record.is_relocation && std::holds_alternative<BlocksMutation>(record.mutation));
+  if (sources_.try_emplace(make_sort_key(record, extent), ColdEntry{record, extent}).second)
     size_ += extent.rows.get_stored_size();
 }
 

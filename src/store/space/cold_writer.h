@@ -15,6 +15,9 @@ class ColdWriter {
 
   // `record` is a relocation with a BlocksMutation.
   void add_extent(const LogRecord& record, const Extent& extent);
+  bool contains_extent(const LogRecord& record, const Extent& extent) const {
+    return sources_.contains(make_sort_key(record, extent));
+  }
   std::uint64_t get_size() const { return size_; }
   bool is_full() const;
   // Writes the collected extents, if any, and points the index at their copies. kNoSpace leaves
@@ -25,6 +28,7 @@ class ColdWriter {
   using SortKey = std::tuple<std::uint64_t, std::uint64_t, WriteId, RowIndex, bool>;
   using Sources = std::map<SortKey, ColdEntry>;
 
+  SortKey make_sort_key(const LogRecord& record, const Extent& extent) const;
   // Returns the size of the file.
   Task<Result<std::uint64_t>> write_file(File& file, SegmentId segment, const Sources& sources,
                                          ColdManifest& manifest);

@@ -1,5 +1,6 @@
 #include "store/space/compaction.h"
 
+#include "codec/layout.h"
 #include "common/log.h"
 #include "store/index/mutation_reads.h"
 #include "store/log/segment_scanner.h"
@@ -185,8 +186,32 @@ class Compaction {
     const auto is_source_extent = std::bind_front(&Compaction::is_source, this);
     if (std::ranges::none_of(extents, is_source_extent) || !filter_(*record.find_id(), extents))
       co_return;
+    const auto is_excluded = [&](const Extent& extent) {
+      return cold_writer_->contains_extent(record, extent) ||
+             (!is_source(extent) && context_.files.get_layout().is_on_slow_tier(extent.segment));
+    };
+    extents.erase(std::ranges::remove_if(extents, is_excluded).begin(), extents.end());
+    for (auto first = extents.begin(); first != extents.end() && is_running();) {
+      const auto end = std::find_if(first, extents.end(), [&](const Extent& extent) {
+        return extent.rows.first_row / kMaxStripeRowCount !=
+               first->rows.first_row / kMaxStripeRowCount;
+      });
+      if (std::any_of(first, end, is_source_extent))
+        co_await pass_run(record, {&*first, static_cast<std::size_t>(end - first)});
+      first = end;
+    }
+  }
+
+  // A demotion keeps a run (codec/layout.h) in one cold segment, also if it spans log segments.
+  Task<> pass_run(const LogRecord& record, std::span<const Extent> extents) {
+    std::uint64_t size = 0;
+    for (const Extent& extent : extents) size += extent.rows.get_stored_size();
+    const std::uint64_t max_size = context_.slow_tier->cold_segment_size;
+    const bool keeps_run = purpose_ == Purpose::kDemotion && 2 * size <= max_size;
+    if (keeps_run && cold_writer_->get_size() + size > max_size)
+      status_ = co_await cold_writer_->write_segment();
     for (const Extent& extent : extents) {
-      if (!is_source(extent) || !is_running()) continue;
+      if (!(keeps_run || is_source(extent)) || !is_running()) continue;
       cold_writer_->add_extent(record, extent);
       if (cold_writer_->is_full()) status_ = co_await cold_writer_->write_segment();
     }

@@ -100,6 +100,37 @@ TEST_F(FastDirectoryTest, SmallPiecesStayWhileLargeOnesMoveInLongRuns) {
   EXPECT_EQ(count_missing_objects(), 0);
 }
 
+TEST_F(FastDirectoryTest, InterleavedRunsReachTheHardDiskWhole) {
+  constexpr RowIndex kRunRowCount = 128;
+  options.capacity_bytes = std::uint64_t{4} << 30;
+  add_fast_directory(512 << 20);
+  ASSERT_TRUE(open_store());
+  get_slow_disk().get_options().device = kHardDiskModel;
+  std::map<WriteId, std::vector<Block>> pieces;
+  for (int index = 0; index < 6; ++index) {
+    const std::string name = std::to_string(index);
+    records_[name] = make_write(++write_count_, name, kSaved, kRunRowCount);
+    pieces[records_[name].id] = make_blocks(records_[name], kMaxBlockSize);
+    ASSERT_TRUE(put_write(records_[name], 0));
+  }
+  // The runs arrive before the hard disk can complete a write.
+  get_slow_disk().get_options().is_stalled = true;
+  for (RowIndex row = 0; row < kRunRowCount; row += 2) {
+    for (const auto& [id, blocks] : pieces)
+      ASSERT_TRUE(run_task(store->put_blocks(kShard, id, {blocks[row], blocks[row + 1]}, {})));
+  }
+  get_slow_disk().get_options().is_stalled = false;
+  simulator.run_for(10s);
+  std::uint64_t total_count = 0;
+  for (const auto& [id, blocks] : pieces) {
+    const std::uint64_t read_count = get_slow_disk().get_counters().read_count;
+    run_task(store->prefetch_blocks(kShard, {id, 0, kRunRowCount}, kNoDeadline));
+    total_count += get_slow_disk().get_counters().read_count - read_count;
+    EXPECT_TRUE(run_task(store->read_blocks(kShard, id, 0, kRunRowCount)) == blocks);
+  }
+  EXPECT_EQ(total_count, pieces.size());
+}
+
 TEST_F(FastDirectoryTest, RepairCompletesWhileClientsWriteFasterThanTheHardDisk) {
   open_pair();
   get_slow_disk().get_options().device = DeviceModel{8ms, 4'000'000};
