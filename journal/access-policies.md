@@ -84,9 +84,9 @@ account. The others are one user that may only create and list buckets.
 | `deny_self_denied_policy`, and with `_confirm_header` | Skipped by the suite, which needs Ceph's accounts. The header gets 501 |
 
 A second selection, `-k '(acl or anon or object_raw or access_bucket or cors or 100_continue) and not policy and not logging and not sse_ and not bucket_acl_grant and not header_acl'`,
-passed 51 of 87, and no failure was an access that should have been denied. 16 need `public-read-write` or a grant, 8 need tenants or Signature Version 2 in headers, and 5 reduce the
-owner's own grant, which has no effect here. 2 expect CreateBucket to fail for an existing bucket, 2 an unsigned ListBuckets or 404 for a missing bucket, and 1 expects 403 for a lifetime above 7 days. The other two,
-`test_cors_origin_response` among them, were not examined.
+passed 51 of 87, and no failure was an access that should have been denied. 16 need `public-read-write` or a grant, 9 need tenants, a second account or Signature Version 2 in headers, and 5 reduce the
+owner's own grant, which has no effect here. 2 expect CreateBucket to fail for an existing bucket, 2 an unsigned ListBuckets or 404 for a missing bucket, and 1 expects 403 for a lifetime above 7 days. `test_cors_origin_response` was not examined;
+an unsigned GET does get its CORS headers.
 
 ## Open
 

@@ -257,9 +257,10 @@ TEST_F(IndexMigrationTest, UsageCountsEachRecordOnceAcrossWritesAndCrashes) {
   EXPECT_GT(step_count, 3);
   BucketUsage expected_usage;
   const ShardId shard = store->list_shards().front();
-  for (const WriteSummary& write : store->list_writes(shard, {}, SIZE_MAX).value())
+  const std::vector<WriteSummary> writes = store->list_writes(shard, {}, SIZE_MAX).value();
+  for (const WriteSummary& write : writes)
     expected_usage += get_record_usage(store->find_write(shard, write.id).value()->record);
-  EXPECT_GE(expected_usage.object_count, live_records_.size());
+  EXPECT_EQ(expected_usage.object_count, live_records_.size());
   EXPECT_TRUE(store->sum_bucket_usage(groups)->begin()->second == expected_usage);
 }
 
