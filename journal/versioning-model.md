@@ -1,6 +1,6 @@
 # Rules for versioning and object lock
 
-Nothing here is built. `tests/models/versioning.pml` checks the rules with Spin, for one key.
+[What was built](versioning.md) varies some of these rules. `tests/models/versioning.pml` checks the rules with Spin, for one key.
 
 ## Problem
 

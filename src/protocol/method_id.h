@@ -105,7 +105,6 @@ enum class MethodId : std::uint16_t {
   kReportReachability = 210,
 
   // Versioning and object lock, from kFeatureVersion4.
-  kSetBucketVersioning = 230,
   kGetWallTime = 231,
 
   // Users and usage, from kFeatureVersion4.
