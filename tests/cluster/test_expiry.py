@@ -1,11 +1,13 @@
 """Lifecycle rules, on a cluster whose days last one second."""
 
+import base64
+import hashlib
 from typing import Any
 
 from harness.cluster import wait_until
 from support.objects import capture_error
 from support.observed_cluster import ObservedCluster
-from support.s3_client import BUCKET, BotoClient, create_boto_client
+from support.s3_client import BUCKET, BotoClient, HttpClient, create_boto_client
 from support.versions import create_versioned_bucket, list_versions, put_version
 
 
@@ -78,3 +80,24 @@ def test_rules_expire_what_they_select_and_nothing_else(cluster: ObservedCluster
     client.delete_bucket_lifecycle(Bucket=BUCKET)
     error = capture_error(lambda: client.get_bucket_lifecycle_configuration(Bucket=BUCKET))
     assert error == (404, "NoSuchLifecycleConfiguration")
+
+
+def test_malformed_filter_is_refused(shared_cluster: ObservedCluster) -> None:
+    description = shared_cluster.read_description()
+    bucket = create_versioned_bucket(create_boto_client(description))
+    for content, expected_status in (
+        ("logs/", 400),
+        ("<And>logs/</And>", 400),
+        ("<And/>", 400),
+        ("<Prefix><Value>logs/</Value></Prefix>", 400),
+        ("<Prefix>logs/</Prefix>", 200),
+    ):
+        body = (
+            f"<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter>{content}</Filter>"
+            "<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>"
+        ).encode()
+        headers = {"Content-MD5": base64.b64encode(hashlib.md5(body).digest()).decode()}
+        client = HttpClient(description)
+        response = client.send_request("PUT", f"/{bucket}?lifecycle", body, headers)
+        client.connection.close()
+        assert response.status == expected_status, content

@@ -160,3 +160,21 @@ def test_concurrent_writes_are_versions_after_an_outage(
     assert sorted(list_versions(clients[1], BUCKET, 64)) == sorted(("key", id) for id in ids)
     for index, version_id in enumerate(ids):
         assert read_body(clients[1], BUCKET, "key", version_id) == b"%d" % index
+
+
+def test_tagging_outlasts_removals_of_the_latest_version(shared_cluster: ObservedCluster) -> None:
+    client = create_boto_client(shared_cluster.read_description())
+    bucket = create_versioned_bucket(client)
+    put_version(client, bucket, "key", b"base")
+
+    def add_and_remove_versions() -> None:
+        for _ in range(30):
+            version_id = put_version(client, bucket, "key", b"temporary")
+            client.delete_object(Bucket=bucket, Key="key", VersionId=version_id)
+
+    with ThreadPoolExecutor(1) as executor:
+        removals = executor.submit(add_and_remove_versions)
+        while not removals.done():
+            tagging = {"TagSet": [{"Key": "a", "Value": "b"}]}
+            client.put_object_tagging(Bucket=bucket, Key="key", Tagging=tagging)
+        removals.result()

@@ -157,16 +157,12 @@ OperationTask get_object_acl(OperationContext& context) {
 OperationTask put_object_acl(OperationContext& context) {
   const S3Result<std::string> acl = co_await read_acl(context);
   DODECA_CO_RETURN_IF_ERROR(acl);
-  S3Result<WriteRecord> record = co_await read_record(context);
-  DODECA_CO_RETURN_IF_ERROR(record);
-  DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   const auto update = [&](ObjectAttributes& attributes) {
     set_acl(*acl, attributes.metadata);
     return true;
   };
   // Of two concurrent revisions of kind kTags, one replaces the other.
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await revise_object(context, std::move(*record), update, RevisionKind::kMetadata));
+  DODECA_CO_RETURN_IF_ERROR(co_await revise_object(context, update, RevisionKind::kMetadata));
   co_return HttpResponse(200);
 }
 

@@ -1,6 +1,7 @@
 #include "s3/operations/lifecycle/lifecycle_document.h"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <set>
 
@@ -31,6 +32,27 @@ S3Status parse_number(const XmlElement* parent, std::string_view name, std::int6
     return make_argument_error(name, *text,
                                fmt::format("must be in [{}, {}]", min_value, max_value));
   value = static_cast<Number>(number);
+  return {};
+}
+
+// Text in place of an element, or the reverse, would make a filter select every object.
+S3Status check_content(const XmlElement& element) {
+  static constexpr std::array<std::string_view, 7> kContainerNames = {
+      "Rule",
+      "Filter",
+      "And",
+      "Tag",
+      "Expiration",
+      "NoncurrentVersionExpiration",
+      "AbortIncompleteMultipartUpload"};
+  if (std::ranges::find(kContainerNames, element.name) == kContainerNames.end()) {
+    if (element.children.empty()) return {};
+    return make_s3_error(kMalformedXml, "element={} must contain only text", element.name);
+  }
+  if (!trim_whitespace(element.text).empty() || (element.name == "And" && element.children.empty()))
+    return make_s3_error(kMalformedXml, "element={} must contain elements, and no text",
+                         element.name);
+  for (const XmlElement& child : element.children) DODECA_RETURN_IF_ERROR(check_content(child));
   return {};
 }
 
@@ -79,10 +101,8 @@ S3Result<LifecycleFilter> parse_filter(const XmlElement& rule) {
   if (element == nullptr)
     return LifecycleFilter{Form::kRule,
                            prefix != nullptr ? std::optional(prefix->text) : std::nullopt};
-  // Text in place of an element would select every object.
-  if (prefix != nullptr || !trim_whitespace(element->text).empty())
-    return make_s3_error(kMalformedXml,
-                         "a Rule must have either a Prefix or a Filter with elements");
+  if (prefix != nullptr)
+    return make_s3_error(kMalformedXml, "a Rule must not have both a Prefix and a Filter");
   // Unlike S3, and like Ceph, this also takes several predicates outside of And as a conjunction.
   const XmlElement* conjunction = element->find_child("And");
   LifecycleFilter filter{conjunction != nullptr || element->children.size() > 1 ? Form::kAnd
@@ -158,6 +178,7 @@ S3Result<LifecycleRule> parse_rule(const XmlElement& element) {
   DODECA_RETURN_IF_ERROR(
       element.check_child_names({"ID", "Status", "Prefix", "Filter", "Expiration",
                                  "NoncurrentVersionExpiration", "AbortIncompleteMultipartUpload"}));
+  DODECA_RETURN_IF_ERROR(check_content(element));
   const std::optional<std::string_view> status = element.find_text("Status");
   if (status != "Enabled" && status != "Disabled")
     return make_s3_error(kMalformedXml, "Status must be Enabled or Disabled");

@@ -129,6 +129,16 @@ Task<Result<VersionPage>> read_version_page(Backend& backend, ListQuery query,
        query.max_entry_count});
 }
 
+// Stores the page in `versions`, and returns its entries as those of a listing of objects.
+Task<Result<ListPage>> fill_version_page(Backend& backend, ListQuery query,
+                                         std::optional<VersionId> start_after_id,
+                                         VersionPage& versions) {
+  Result<VersionPage> page = co_await read_version_page(backend, std::move(query), start_after_id);
+  DODECA_CO_RETURN_IF_ERROR(page);
+  versions = std::move(*page);
+  co_return ListPage{{versions.entries.begin(), versions.entries.end()}, versions.is_truncated};
+}
+
 // Returns the index name after which a listing of uploads starts.
 S3Result<std::string> parse_upload_markers(std::string_view key_marker,
                                            std::string_view id_marker) {
@@ -185,12 +195,9 @@ OperationTask list_object_versions(OperationContext& context) {
   if (marker.empty() && !version_marker.empty())
     co_return make_argument_error("version-id-marker", version_marker, "requires a key-marker");
   VersionPage versions;
-  const auto list = [&](ListQuery query) -> Task<Result<ListPage>> {
-    Result<VersionPage> page = co_await read_version_page(context.backend, std::move(query),
-                                                          parse_version_id(version_marker));
-    DODECA_CO_RETURN_IF_ERROR(page);
-    versions = std::move(*page);
-    co_return ListPage{{versions.entries.begin(), versions.entries.end()}, versions.is_truncated};
+  const auto list = [&](ListQuery query) {
+    return fill_version_page(context.backend, std::move(query), parse_version_id(version_marker),
+                             versions);
   };
   S3Result<Listing> listing =
       co_await begin_listing(context, "ListVersionsResult", marker, KeyKind::kVersion, list);

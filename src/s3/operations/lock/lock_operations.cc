@@ -68,31 +68,23 @@ Task<S3Result<XmlElement>> read_required_body(OperationContext& context,
   co_return std::move(**root);
 }
 
-// The head can lag behind a change whose request has failed, so this reads the version itself.
 Task<S3Result<ObjectLock>> read_lock(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(co_await require_object_lock(context));
-  const S3Result<WriteRecord> record = co_await read_record(context);
-  DODECA_CO_RETURN_IF_ERROR(record);
-  if (context.request.find_parameter("versionId")) co_return *record->version->attributes.lock;
-  const ObjectKey key = make_version_key(record->key, get_version_id(*record->version->extension));
-  const Result<WriteRecord> version =
-      co_await context.backend.find_version_client()->read_version(key);
-  if (!version) co_return convert_change_error(version.error(), key);
-  co_return *version->version->attributes.lock;
+  const S3Result<Version> version = co_await read_selected_version(context);
+  DODECA_CO_RETURN_IF_ERROR(version);
+  co_return *version->attributes.lock;
 }
 
 OperationTask change_lock(OperationContext& context, std::function<void(ObjectLock&)> change) {
   DODECA_CO_RETURN_IF_ERROR(co_await require_object_lock(context));
-  const S3Result<WriteRecord> record = co_await read_record(context);
-  DODECA_CO_RETURN_IF_ERROR(record);
-  DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await revise_object(context, *record, [&](ObjectAttributes& attributes) {
+  const S3Result<Version> version =
+      co_await revise_object(context, [&](ObjectAttributes& attributes) {
         change(attributes.lock.modify_value());
         return true;
-      }));
+      });
+  DODECA_CO_RETURN_IF_ERROR(version);
   HttpResponse response;
-  add_version_header(context, *record->version, response);
+  add_version_header(context, *version, response);
   co_return response;
 }
 

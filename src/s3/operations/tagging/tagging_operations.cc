@@ -10,9 +10,6 @@ namespace {
 
 OperationTask replace_tags(OperationContext& context, std::string tags, int http_status) {
   context.access.set_request_tags(tags);
-  S3Result<WriteRecord> record = co_await read_record(context);
-  DODECA_CO_RETURN_IF_ERROR(record);
-  DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   Metadata tag_metadata;
   DODECA_CO_RETURN_IF_ERROR(set_tags(tags, tag_metadata));
   const auto update = [&](ObjectAttributes& attributes) {
@@ -20,9 +17,10 @@ OperationTask replace_tags(OperationContext& context, std::string tags, int http
     attributes.metadata.insert(tag_metadata.begin(), tag_metadata.end());
     return true;
   };
+  const S3Result<Version> version = co_await revise_object(context, update);
+  DODECA_CO_RETURN_IF_ERROR(version);
   HttpResponse response(http_status);
-  add_version_header(context, *record->version, response);
-  DODECA_CO_RETURN_IF_ERROR(co_await revise_object(context, std::move(*record), update));
+  add_version_header(context, *version, response);
   co_return response;
 }
 

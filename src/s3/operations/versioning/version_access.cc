@@ -5,6 +5,9 @@
 namespace dodeca::s3 {
 namespace {
 
+// Each further attempt follows a removal of the latest version.
+constexpr int kMaxResolutionCount = 32;
+
 S3Failure make_missing_version_error(std::string_view name, const VersionId& id) {
   const std::string text = format_version_id(id);
   return add_elements(make_s3_error(kNoSuchVersion, "key={} has no version with id={}", name, text),
@@ -16,6 +19,51 @@ S3Failure add_marker_headers(S3Failure failure, const Version& marker) {
   headers.emplace_back(kDeleteMarkerHeader, "true");
   headers.emplace_back(kVersionIdHeader, format_version_id(get_version_id(*marker.extension)));
   return failure;
+}
+
+ObjectKey get_version_key(const WriteRecord& record) {
+  return make_version_key(record.key, get_version_id(*record.version->extension));
+}
+
+Task<Status> reread_version(OperationContext& context, WriteRecord& record) {
+  if (context.request.find_parameter("versionId")) co_return Status{};
+  Result<WriteRecord> stored =
+      co_await context.backend.find_version_client()->read_version(get_version_key(record));
+  DODECA_CO_RETURN_IF_ERROR(stored);
+  record = std::move(*stored);
+  co_return Status{};
+}
+
+Task<Status> revise_record(OperationContext& context, const WriteRecord& record,
+                           AttributeUpdate update, RevisionKind kind) {
+  DODECA_CO_RETURN_IF_ERROR(context.requester.check_connection());
+  if (!is_versioned(context.backend, context.bucket_id)) {
+    const Result<ObjectAttributes> attributes = co_await context.get_object_client().revise_version(
+        record, kind, update, &context.requester);
+    // A cached read may have preceded the map that the revision has fetched.
+    if (attributes || !is_versioned(context.backend, context.bucket_id))
+      co_return attributes.map([](const ObjectAttributes&) {});
+  }
+  co_return co_await context.backend.find_version_client()->revise_version(
+      get_version_key(record), std::move(update), make_change_options(context));
+}
+
+// Without a versionId, `run_action` is repeated on the latest version while it finds its own
+// removed.
+Task<S3Result<Version>> run_on_selected_version(
+    OperationContext& context, std::function<Task<Status>(WriteRecord&)> run_action) {
+  for (int attempt_count = 0; attempt_count < kMaxResolutionCount; ++attempt_count) {
+    S3Result<WriteRecord> record = co_await read_record(context);
+    DODECA_CO_RETURN_IF_ERROR(record);
+    const Status status = co_await run_action(*record);
+    if (status) co_return std::move(*record->version);
+    if (!is_versioned(context.backend, context.bucket_id)) co_return S3Failure(status.error());
+    if (status.error().code != ErrorCode::kNotFound || context.request.find_parameter("versionId"))
+      co_return convert_change_error(status.error(), get_version_key(*record));
+  }
+  co_return make_error(ErrorCode::kUnavailable,
+                       "the latest version was removed in each of attempt_count={} attempts",
+                       kMaxResolutionCount);
 }
 
 }  // namespace
@@ -67,22 +115,15 @@ S3Status check_not_delete_marker(const Version& version) {
   return failure;
 }
 
-Task<S3Status> revise_object(OperationContext& context, WriteRecord record, AttributeUpdate update,
-                             RevisionKind kind) {
-  if (!is_versioned(context.backend, context.bucket_id)) {
-    const Result<ObjectAttributes> attributes = co_await context.get_object_client().revise_version(
-        record, kind, update, &context.requester);
-    // A cached read may have preceded the map that the revision has fetched.
-    if (attributes || !is_versioned(context.backend, context.bucket_id)) {
-      DODECA_CO_RETURN_IF_ERROR(attributes);
-      co_return {};
-    }
-  }
-  const ObjectKey key = make_version_key(record.key, get_version_id(*record.version->extension));
-  const Status status = co_await context.backend.find_version_client()->revise_version(
-      key, std::move(update), make_change_options(context));
-  if (!status) co_return convert_change_error(status.error(), key);
-  co_return {};
+Task<S3Result<Version>> read_selected_version(OperationContext& context) {
+  co_return co_await run_on_selected_version(
+      context, [&](WriteRecord& record) { return reread_version(context, record); });
+}
+
+Task<S3Result<Version>> revise_object(OperationContext& context, AttributeUpdate update,
+                                      RevisionKind kind) {
+  co_return co_await run_on_selected_version(
+      context, [&](WriteRecord& record) { return revise_record(context, record, update, kind); });
 }
 
 VersionChangeOptions make_change_options(OperationContext& context) {

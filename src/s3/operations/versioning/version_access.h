@@ -27,10 +27,13 @@ Task<S3Failure> explain_read_error(Backend& backend, ObjectKey key, Error error)
 // Returns MethodNotAllowed for a delete marker.
 S3Status check_not_delete_marker(const Version& version);
 
-// Atomically changes the tags, the ACL or the lock of the version `record`, which read_record has
-// returned.
-Task<S3Status> revise_object(OperationContext& context, WriteRecord record, AttributeUpdate update,
-                             RevisionKind kind = RevisionKind::kTags);
+// The version that the request selects, by its own record: the head can lag behind a failed change.
+// Requires: the bucket has versioning.
+Task<S3Result<Version>> read_selected_version(OperationContext& context);
+// Atomically changes the tags, the ACL or the lock of the version that the request selects. Returns
+// that version as it was read before.
+Task<S3Result<Version>> revise_object(OperationContext& context, AttributeUpdate update,
+                                      RevisionKind kind = RevisionKind::kTags);
 VersionChangeOptions make_change_options(OperationContext& context);
 // Converts the error of a change of the version `key`.
 S3Failure convert_change_error(const Error& error, const ObjectKey& key);
