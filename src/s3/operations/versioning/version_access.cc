@@ -48,6 +48,19 @@ Task<Status> revise_record(OperationContext& context, const WriteRecord& record,
       get_version_key(record), std::move(update), make_change_options(context));
 }
 
+// Returns whether `error` reports the removal of a version that the request has selected as the
+// latest.
+bool is_latest_removed(OperationContext& context, const Error& error) {
+  return error.code == ErrorCode::kNotFound && is_versioned(context.backend, context.bucket_id) &&
+         !context.request.find_parameter("versionId");
+}
+
+S3Failure convert_record_error(OperationContext& context, const WriteRecord& record,
+                               const Error& error) {
+  if (!is_versioned(context.backend, context.bucket_id)) return S3Failure(error);
+  return convert_change_error(error, get_version_key(record));
+}
+
 // Without a versionId, `run_action` is repeated on the latest version while it finds its own
 // removed.
 Task<S3Result<Version>> run_on_selected_version(
@@ -57,9 +70,8 @@ Task<S3Result<Version>> run_on_selected_version(
     DODECA_CO_RETURN_IF_ERROR(record);
     const Status status = co_await run_action(*record);
     if (status) co_return std::move(*record->version);
-    if (!is_versioned(context.backend, context.bucket_id)) co_return S3Failure(status.error());
-    if (status.error().code != ErrorCode::kNotFound || context.request.find_parameter("versionId"))
-      co_return convert_change_error(status.error(), get_version_key(*record));
+    if (!is_latest_removed(context, status.error()))
+      co_return convert_record_error(context, *record, status.error());
   }
   co_return make_error(ErrorCode::kUnavailable,
                        "the latest version was removed in each of attempt_count={} attempts",
@@ -122,8 +134,18 @@ Task<S3Result<Version>> read_selected_version(OperationContext& context) {
 
 Task<S3Result<Version>> revise_object(OperationContext& context, AttributeUpdate update,
                                       RevisionKind kind) {
-  co_return co_await run_on_selected_version(
-      context, [&](WriteRecord& record) { return revise_record(context, record, update, kind); });
+  S3Result<WriteRecord> record = co_await read_record(context);
+  DODECA_CO_RETURN_IF_ERROR(record);
+  const Status status = co_await revise_record(context, *record, std::move(update), kind);
+  // The change then counts as made just before the removal.
+  if (status || is_latest_removed(context, status.error())) co_return std::move(*record->version);
+  co_return convert_record_error(context, *record, status.error());
+}
+
+Task<S3Result<Version>> revise_lock(OperationContext& context, AttributeUpdate update) {
+  co_return co_await run_on_selected_version(context, [&](WriteRecord& record) {
+    return revise_record(context, record, update, RevisionKind::kTags);
+  });
 }
 
 VersionChangeOptions make_change_options(OperationContext& context) {
