@@ -6,7 +6,6 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
-#include "runtime/experiment.h"
 #include "runtime/linux/direct_writer.h"
 #include "runtime/linux/file_mapping.h"
 #include "runtime/linux/file_system.h"
@@ -134,16 +133,10 @@ struct OpenFile {
 
   Status write_data(std::uint64_t offset, const BufferChain& data, Durability durability) const {
     if (durability != Durability::kDirect) {
-      if (is_allocated != (get_experiment_parameter(1) != 0) && path.filename().string().starts_with("segment-")) {
-        is_allocated = !is_allocated;
-        std::ignore = is_allocated ? fallocate(descriptor.get(), FALLOC_FL_KEEP_SIZE, 0, 17 << 20) : ftruncate(descriptor.get(), offset);
-      }
       DODECA_RETURN_IF_ERROR(write_with_early_writeback(offset, data));
       return durability == Durability::kSynced ? sync_data() : Status{};
     }
     DODECA_RETURN_IF_ERROR(check_result(direct_writer->write_pages(offset, data), "write"));
-    static const int kRoot = open("/", O_RDONLY);
-    if (get_experiment_parameter(2) != 0) return check_result(fdatasync(kRoot), "sync");
     return sync_data();
   }
 
@@ -182,7 +175,6 @@ struct OpenFile {
   FileDescriptor descriptor;
   std::filesystem::path path;
   std::unique_ptr<DirectWriter> direct_writer;  // Null for a directory.
-  mutable bool is_allocated = false;
 };
 
 // The threads of one disk. Reads have their own, so that a slow sync does not delay them.

@@ -1,7 +1,6 @@
 #include "store/log/log_writer.h"
 
 #include <ranges>
-#include "runtime/experiment.h"
 
 #include "common/prefetch.h"
 
@@ -16,7 +15,7 @@ constexpr std::size_t kUnpacedRecordCount = 16;
 constexpr std::uint64_t kUnpacedBytes = 256 << 10;
 // On a congested disk, the second copy of a larger paced batch costs more device time than the two
 // further requests of a sync (journal/poll-coalescing.md).
-
+constexpr std::uint64_t kMaxCongestedJournalBytes = 32 << 10;
 constexpr Duration kMaxDeferral = 20ms;
 // A sync of a segment costs three device writes, which only a batch of this size amortizes.
 constexpr std::uint64_t kStreamedBatchBytes = 2 << 20;
@@ -193,14 +192,14 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
     awaited_count += is_awaited(queued.options);
   }
   const bool takes_all_records = record_count == queue_.size() && bulk_queue_.empty();
-  const bool should_journal = offset - appender_.get_size() <= get_experiment_parameter(0) * 4096UL ||
-                              (get_experiment_parameter(0) >= 8 && awaited_client_record_count_ >= kUnpacedRecordCount) ||
-                              (get_experiment_parameter(0) >= 8 && pacer_.get_interval() < CommitPacer::kMaxInterval / 2);
+  const bool should_journal = offset - appender_.get_size() <= kMaxCongestedJournalBytes ||
+                              awaited_client_record_count_ >= kUnpacedRecordCount ||
+                              pacer_.get_interval() < CommitPacer::kMaxInterval / 2;
   const TimePoint start_time = runtime_.get_time();
   const Result<bool> is_journaled =
       co_await appender_.append_batch(std::move(bytes), should_journal);
   DODECA_CO_RETURN_IF_ERROR(is_journaled);
-  if (*is_journaled || get_experiment_parameter(0) < 8) pacer_.record_batch(runtime_.get_time() - start_time, awaited_count);
+  if (*is_journaled) pacer_.record_batch(runtime_.get_time() - start_time, awaited_count);
   // A batch that began between two polls would make a write wait for both.
   paced_time_ =
       takes_all_records

@@ -68,7 +68,6 @@ Task<Result<bool>> SegmentAppender::write_batch(BufferChain bytes, bool should_j
   const bool is_journaled = should_journal && journal_.accepts_batch(get_total_size(bytes));
   // One copy costs less than the reference counts, checksum calls and I/O vectors of each record.
   if (is_journaled) bytes = {join_buffers(bytes)};
-  journal_.rewind_if_empty();
   std::vector<FileWrite> writes;
   writes.reserve(2);
   writes.push_back({file_, size_, std::move(bytes), Durability::kBuffered});

@@ -3,7 +3,6 @@
 #include "codec/checksum.h"
 #include "common/log.h"
 #include "common/rare_path.h"
-#include "runtime/experiment.h"
 #include "store/log/segment_scanner.h"
 
 namespace dodeca::store {
@@ -140,11 +139,6 @@ Task<Status> WriteJournal::close() {
       0, {encode_header_page(files_.get_identity(), kEmptyNonce)}, Durability::kDirect);
   co_return has_error_code(status, ErrorCode::kNoSpace) || has_lost_path(*file_) ? Status()
                                                                                  : status;
-}
-
-void WriteJournal::rewind_if_empty() {
-  if (get_experiment_parameter(3) != 0 && head_ == tail_ && capacity_ > 0)
-    head_ = tail_ = (head_ + capacity_ - 1) / capacity_ * capacity_;
 }
 
 bool WriteJournal::accepts_batch(std::uint64_t size) const {

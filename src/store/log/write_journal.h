@@ -33,7 +33,6 @@ class WriteJournal {
   // Spares the next start a scan of the ring. Requires: every entry was released.
   Task<Status> close();
 
-  void rewind_if_empty();
   // Accepts no further entry.
   void disable_ring() { capacity_ = 0; }
   // Whether a batch of `size` bytes should go to the ring, and fits now.
