@@ -21,6 +21,9 @@ constexpr std::size_t kMaxWriteThreadCount = 6;
 // Cached reads do not suspend, so the event loop gets to run after this many bytes of them.
 constexpr std::size_t kMaxInlineReadBytes = 4 << 20;
 constexpr std::size_t kReadOverheadBytes = 16 << 10;
+constexpr std::size_t kMaxInlineWriteBytes = 512 << 10;
+// A slow write is forgotten over this many later ones.
+constexpr int kPeakWriteCount = 8;
 constexpr std::size_t kFirstWritebackSize = 256 << 10;
 
 ErrorCode classify_error(int error_number) {
@@ -285,11 +288,29 @@ class LinuxFile final : public File {
   FileMapping mapping_;
 };
 
+WriteProgress run_writes(std::span<const FileWrite> writes) {
+  WriteProgress progress;
+  for (const FileWrite& write : writes) {
+    const OpenFile& file = static_cast<const LinuxFile&>(*write.file).get_open_file();
+    progress.status = file.write_data(write.offset, write.data, write.durability);
+    // A later write may make this one durable, without a sync that would notice a deletion.
+    if (progress.status && write.durability == Durability::kBuffered) {
+      progress.status = file.check_linked();
+    }
+    if (!progress.status) break;
+    ++progress.completed_count;
+  }
+  return progress;
+}
+
 class LinuxDirectory final : public Directory {
  public:
-  LinuxDirectory(Runtime& runtime, Poller& poller, OpenFile directory,
-                 FileDescriptor event_descriptor)
-      : directory_(std::move(directory)), workers_(runtime, poller, std::move(event_descriptor)) {}
+  LinuxDirectory(Runtime& runtime, Poller& poller, InlineExecutor& inline_executor,
+                 OpenFile directory, FileDescriptor event_descriptor)
+      : inline_executor_(inline_executor),
+        directory_(std::move(directory)),
+        workers_(runtime, poller, std::move(event_descriptor)) {}
+  ~LinuxDirectory() override { inline_executor_.finish_jobs(); }
 
   Task<Result<std::shared_ptr<File>>> open_file(std::string name, OpenMode mode) override {
     const bool creates = mode == OpenMode::kCreateNew;
@@ -309,20 +330,21 @@ class LinuxDirectory final : public Directory {
         });
   }
   Task<WriteProgress> write_files(std::vector<FileWrite> writes) override {
-    return workers_.writers.run_function([writes = std::move(writes)] {
-      WriteProgress progress;
-      for (const FileWrite& write : writes) {
-        const OpenFile& file = static_cast<const LinuxFile&>(*write.file).get_open_file();
-        progress.status = file.write_data(write.offset, write.data, write.durability);
-        // A later write may make this one durable, without a sync that would notice a deletion.
-        if (progress.status && write.durability == Durability::kBuffered) {
-          progress.status = file.check_linked();
-        }
-        if (!progress.status) break;
-        ++progress.completed_count;
-      }
-      return progress;
-    });
+    std::size_t size = 0;
+    for (const FileWrite& write : writes) size += get_total_size(write.data);
+    const bool is_small = size <= kMaxInlineWriteBytes;
+    Executor& executor = is_small && inline_executor_.accepts_job(peak_write_duration_)
+                             ? static_cast<Executor&>(inline_executor_)
+                             : workers_.writers;
+    const TimePoint start_time = workers_.runtime.get_time();
+    WriteProgress progress =
+        co_await executor.run_function([writes = std::move(writes)] { return run_writes(writes); });
+    if (is_small) {
+      peak_write_duration_ =
+          std::max(workers_.runtime.get_time() - start_time,
+                   peak_write_duration_ - peak_write_duration_ / kPeakWriteCount);
+    }
+    co_return progress;
   }
   Task<Result<std::vector<std::string>>> list_names() override {
     return workers_.name_readers.run_function([this] { return directory_.list_names(); });
@@ -378,6 +400,8 @@ class LinuxDirectory final : public Directory {
     return fmt::format("/proc/self/fd/{}/{}", get_descriptor(), name);
   }
 
+  InlineExecutor& inline_executor_;
+  Duration peak_write_duration_{};  // Of the recent small calls of write_files.
   const OpenFile directory_;
   DiskWorkers workers_;  // Destroyed first, because its jobs use `directory_`.
 };
@@ -385,6 +409,7 @@ class LinuxDirectory final : public Directory {
 }  // namespace
 
 Result<std::unique_ptr<Directory>> open_linux_directory(Runtime& runtime, Poller& poller,
+                                                        InlineExecutor& inline_executor,
                                                         const std::filesystem::path& path) {
   FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!descriptor.is_valid()) return make_disk_error("open", path, errno);
@@ -395,7 +420,8 @@ Result<std::unique_ptr<Directory>> open_linux_directory(Runtime& runtime, Poller
   }
   FileDescriptor event_descriptor = create_event_descriptor();
   if (!event_descriptor.is_valid()) return make_disk_error("open", path, errno);
-  return std::make_unique<LinuxDirectory>(runtime, poller, OpenFile{std::move(descriptor), path},
+  return std::make_unique<LinuxDirectory>(runtime, poller, inline_executor,
+                                          OpenFile{std::move(descriptor), path},
                                           std::move(event_descriptor));
 }
 

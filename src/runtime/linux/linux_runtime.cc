@@ -93,7 +93,7 @@ class EpollRuntime final : public LinuxRuntime {
   }
 
   Result<std::unique_ptr<Directory>> open_directory(const std::filesystem::path& path) override {
-    return open_linux_directory(*this, poller_, path);
+    return open_linux_directory(*this, poller_, inline_executor_, path);
   }
   Task<> wait_for_termination_signal() override {
     if (!termination_signal_) termination_signal_.emplace(poller_);
@@ -115,17 +115,39 @@ class EpollRuntime final : public LinuxRuntime {
     scope.spawn(std::move(task));
     run_ready_tasks();
     monitor_.record_loop_start();
-    for (TimePoint poll_time = get_time(), end_time = poll_time; !scope.empty();) {
-      if (coalesces_polls_) update_poll_schedule(end_time);
-      wait_for_events(poll_time, end_time);
-      poll_time = get_time();
-      // Input goes before timers, so that a reply that arrived in time beats its timeout.
-      run_ready_tasks();
-      run_expired_timers(poll_time);
-      run_ready_tasks();
-      end_time = get_time();
-      monitor_.record_iteration(poll_time, end_time);
+    root_scope_ = &scope;
+    poll_time_ = iteration_end_time_ = get_time();
+    while (!scope.empty()) run_iteration(/*may_wait=*/!inline_executor_.run_jobs());
+    root_scope_ = nullptr;
+  }
+
+  void run_iteration(bool may_wait) {
+    if (coalesces_polls_) update_poll_schedule(iteration_end_time_);
+    if (may_wait) {
+      wait_for_events(poll_time_, iteration_end_time_);
+    } else {
+      poller_.poll_events(0s);
     }
+    poll_time_ = get_time();
+    // Input goes before timers, so that a reply that arrived in time beats its timeout.
+    run_ready_tasks();
+    run_expired_timers(poll_time_);
+    run_ready_tasks();
+    iteration_end_time_ = get_time();
+    // The monitor reads the counters of the loop's own thread.
+    if (!inline_executor_.is_on_standby_thread())
+      monitor_.record_iteration(poll_time_, iteration_end_time_);
+  }
+
+  bool run_standby_iteration() {
+    run_iteration(/*may_wait=*/true);
+    return !root_scope_->empty();
+  }
+
+  // With shared requests, the schedule only aligns the other requests and the commits.
+  bool is_polling_periodically(TimePoint now) {
+    return poll_schedule_.is_periodic() &&
+           get_scheduler().get_last_shared_request_time() < now - kSharedRequestTimeout;
   }
 
   void update_poll_schedule(TimePoint now) {
@@ -134,14 +156,15 @@ class EpollRuntime final : public LinuxRuntime {
                             now);
     poll_pacer_.update_interval(get_cpu_delay(), monitor_.get_run_time(), now);
     poll_schedule_.interval = poll_pacer_.get_interval();
+    // A write that begins after one poll must end well before the next.
+    inline_executor_.set_max_duration(is_polling_periodically(now) ? poll_schedule_.interval * 2 / 3
+                                                                   : 0ns);
   }
 
   void wait_for_events(TimePoint last_poll_time, TimePoint now) {
     const TimePoint deadline = get_next_deadline();
     if (deadline <= now) return poller_.poll_events(0s);
-    // With shared requests, the schedule only aligns the other requests and the commits.
-    if (poll_schedule_.is_periodic() &&
-        get_scheduler().get_last_shared_request_time() < now - kSharedRequestTimeout) {
+    if (is_polling_periodically(now)) {
       const TimePoint next_poll_time = poll_schedule_.get_next_poll_time(last_poll_time);
       const bool is_timer_first = deadline < next_poll_time - kMaxTimerDelay;
       poller_.wait_for_urgent_input((is_timer_first ? deadline + kTimerSlack : next_poll_time) -
@@ -168,6 +191,10 @@ class EpollRuntime final : public LinuxRuntime {
   std::optional<TerminationSignal> termination_signal_;
   std::mt19937_64 random_;
   std::optional<ThreadPriority> priority_;
+  const TaskScope* root_scope_ = nullptr;  // Of run_until_complete.
+  TimePoint poll_time_;
+  TimePoint iteration_end_time_;
+  InlineExecutor inline_executor_{callbacks_, [this] { return run_standby_iteration(); }};
 };
 
 }  // namespace

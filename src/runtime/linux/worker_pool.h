@@ -5,12 +5,13 @@
 #include <thread>
 
 #include "runtime/linux/callback_queue.h"
+#include "runtime/linux/executor.h"
 #include "runtime/runtime.h"
 
 namespace dodeca {
 
 // Runs blocking calls off the event loop. Threads start on demand.
-class WorkerPool {
+class WorkerPool final : public Executor {
  public:
   // `completions` must outlive the pool.
   WorkerPool(CallbackQueue& completions, std::size_t max_thread_count,
@@ -19,28 +20,8 @@ class WorkerPool {
   // Blocks until all submitted functions have run.
   ~WorkerPool();
 
-  // Runs `function` even if the caller is cancelled meanwhile, so it must own what it uses.
-  template <class Function>
-  Task<std::invoke_result_t<Function&>> run_function(Function function) {
-    struct Operation {
-      Function function;
-      std::optional<std::invoke_result_t<Function&>> result;
-      Notifier completed;
-    };
-    const auto operation = std::make_shared<Operation>(std::move(function));
-    submit_job({.execute = [&state = *operation] { state.result.emplace(state.function()); },
-                .complete = [operation] { operation->completed.notify_all(); }});
-    co_await operation->completed.wait();
-    co_return std::move(*operation->result);
-  }
-
  private:
-  struct Job {
-    std::function<void()> execute;   // Runs on a worker thread.
-    std::function<void()> complete;  // Then runs, and is destroyed, on the event loop.
-  };
-
-  void submit_job(Job job);
+  void submit_job(Job job) override;
   void run_worker();
 
   CallbackQueue& completions_;
