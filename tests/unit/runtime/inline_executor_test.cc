@@ -5,6 +5,9 @@
 #include <atomic>
 #include <latch>
 
+#include "runtime/linux/linux_directory.h"
+#include "support/linux_disk_fixture.h"
+
 namespace dodeca {
 namespace {
 
@@ -92,6 +95,48 @@ TEST_F(InlineExecutorTest, FinishRunsAQueuedFunctionOnce) {
   run_ready_tasks();
   EXPECT_EQ(call_count, 1);
   EXPECT_EQ(completion_count_, 1);
+}
+
+class InlineWriteTest : public LinuxDiskTest {
+ protected:
+  InlineWriteTest() {
+    directory_.reset();
+    directory_ = open_linux_directory(*runtime_, poller_, executor_, path_).value();
+  }
+  ~InlineWriteTest() override { directory_.reset(); }
+
+  Task<> write_file(std::string name, std::size_t size) {
+    const auto file = co_await directory_->open_file(std::move(name), OpenMode::kCreateNew);
+    const WriteProgress progress = co_await directory_->write_files(
+        {{file.value(), 0, {Buffer(std::string(size, 'a'))}, Durability::kDirect}});
+    EXPECT_EQ(progress.completed_count, 1);
+  }
+  // Returns whether the write has run on this thread.
+  bool run_write(const std::string& name, std::size_t size) {
+    bool is_inline = false;
+    TaskScope scope;
+    for (scope.spawn(write_file(name, size)); !scope.empty(); run_ready_tasks()) {
+      if (executor_.run_jobs()) {
+        is_inline = true;
+      } else {
+        poller_.poll_events(1h);
+      }
+    }
+    EXPECT_EQ(std::filesystem::file_size(path_ / name), size);
+    return is_inline;
+  }
+
+  Poller poller_;
+  CallbackQueue callbacks_{poller_, create_event_descriptor()};
+  InlineExecutor executor_{callbacks_, [] { return false; }};
+};
+
+TEST_F(InlineWriteTest, OnlySmallWritesOfAFastDiskBlockTheLoop) {
+  executor_.set_max_duration(1h);
+  EXPECT_TRUE(run_write("small", kPageSize));
+  EXPECT_FALSE(run_write("large", 1 << 20));
+  executor_.set_max_duration(1ns);
+  EXPECT_FALSE(run_write("slow", kPageSize));
 }
 
 }  // namespace
