@@ -60,7 +60,7 @@ Nearly all user time is cache misses, because 11 other nodes run between two wak
 | No coroutine per write; one loop answers a batch | The event loop's tasks | 175 | 165 | 1 |
 | Prefetch of a batch's rows and shard states, and a smaller hash history | The same | 181 | 172 | 1 |
 | The last two together | The same, without `sendmsg` | 162; 198; 161 | 150; 168; 144 | 3 |
-| The commit on the event loop's thread | All | 393 | 354 | 1 |
+| The commit on the event loop's thread | All | 286; 272; 294 | 265; 244; 262 | 3 |
 
 The first three together did not move the total: 379, 418 and 401 became 387, 412 and 404. Joining a journaled batch into one buffer was not measured alone.
 
