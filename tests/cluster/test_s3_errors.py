@@ -37,6 +37,7 @@ BAD_REQUESTS: list[tuple[str, str, dict[str, str], int, str]] = [
     ("PUT", KEY, {"If-None-Match": "*"}, 412, "PreconditionFailed"),
     ("DELETE", KEY, {"If-Match": '"other"'}, 412, "PreconditionFailed"),
     ("GET", f"/{BUCKET}?list-type=2&max-keys=many", {}, 400, "InvalidArgument"),
+    ("PUT", f"/{BUCKET}?lifecycle=", {}, 400, "MalformedXML"),
     ("PATCH", KEY, {}, 405, "MethodNotAllowed"),
 ]
 UNIMPLEMENTED_REQUESTS: list[tuple[str, str, dict[str, str]]] = [
@@ -49,7 +50,7 @@ UNIMPLEMENTED_REQUESTS: list[tuple[str, str, dict[str, str]]] = [
     ("PUT", f"{KEY}?restore=", {}),
     ("POST", f"{KEY}?restore=", {}),
     ("PUT", f"/{BUCKET}?replication=", {}),
-    ("PUT", f"/{BUCKET}?lifecycle=", {}),
+    ("PUT", f"/{BUCKET}?logging=", {}),
     ("PUT", f"/{BUCKET}?website=", {}),
     ("DELETE", f"/{BUCKET}?replication=", {}),
 ]
