@@ -6,6 +6,16 @@
 #include "record/tag_revision.h"
 
 namespace dodeca {
+namespace {
+
+// The cancellation of a write copies its base to another tag, and a re-encoding to other blobs.
+bool is_same_object(const WriteRecord& latest, const WriteRecord& base) {
+  return latest.version->attributes.etag == base.version->attributes.etag &&
+         (latest.blobs == base.blobs ||
+          (latest.has_tails() && has_same_content(latest.version->tag, base.version->tag)));
+}
+
+}  // namespace
 
 Task<Result<ObjectAttributes>> write_revision(ReadContext& context, PendingWriteFinisher& finisher,
                                               WriteRecord base, RevisionKind kind,
@@ -14,9 +24,7 @@ Task<Result<ObjectAttributes>> write_revision(ReadContext& context, PendingWrite
     // A link to the blobs of a superseded version would make the owners decode them again.
     Result<ReadResult> latest = co_await read_latest_version(context, base.key, kEmptyRange);
     if (!has_error_code(latest, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(latest);
-    // The cancellation of a write copies its base to another tag, and a re-encoding to tails.
-    if (!latest || (latest->record.blobs != base.blobs && !latest->record.has_tails()) ||
-        latest->record.version->attributes.etag != base.version->attributes.etag) {
+    if (!latest || !is_same_object(latest->record, base)) {
       // The revision directly precedes the write that has superseded `base`.
       break;
     }

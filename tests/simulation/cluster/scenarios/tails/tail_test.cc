@@ -202,6 +202,15 @@ Task<> add_label(ObjectClient& client, WriteRecord base, std::string label, Dura
   EXPECT_TRUE(co_await client.revise_version(std::move(base), RevisionKind::kTags, update));
 }
 
+// The change was authorized for the replaced version.
+TEST_F(TailTest, LateTagChangeSparesACopyWithTheSameEtag) {
+  ASSERT_TRUE(copy_record(get_record(source_), copy_));
+  const WriteRecord base = get_record(copy_);
+  ASSERT_TRUE(copy_record(get_record(source_), copy_));
+  run_task(add_label(client_, base, "late", 0s, *machine_.process));
+  EXPECT_FALSE(get_record(copy_).version->attributes.metadata.contains("label"));
+}
+
 TEST_F(TailTest, TagChangeAtAnyStepOfAReencodingTakesEffect) {
   ASSERT_TRUE(cluster_.put_object("source", 100));
   const TimePoint start_time = cluster_.simulator.get_time();
