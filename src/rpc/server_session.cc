@@ -17,15 +17,6 @@ constexpr std::size_t kMaxReplyBytes = 128 << 20;
 // Only errors and pongs reach this many, for a client that keeps sending and never reads.
 constexpr std::size_t kMaxUnsentBytes = kMaxReplyBytes + kMaxMessageSize + (16 << 20);
 
-// A server that polls periodically delays small replies for up to a third of its interval.
-constexpr int kDelaysPerPollInterval = 3;
-constexpr std::size_t kMaxDelayedBytes = 128 << 10;
-
-bool can_delay_reply(MethodId method) {
-  return method == MethodId::kGetTag || method == MethodId::kRead || method == MethodId::kGetCopy ||
-         method == MethodId::kPutCopy;
-}
-
 }  // namespace
 
 UntypedResponder::UntypedResponder(std::shared_ptr<ServerSession> session, MethodId method,
@@ -45,7 +36,7 @@ void UntypedResponder::send_error(const Error& error) {
 
 serialization::Writer* UntypedResponder::begin_response(const serialization::SizeCounter& size) {
   DODECA_CHECK(session_ != nullptr);
-  return session_->begin_response(method_, call_id_, size);
+  return session_->begin_response(call_id_, size);
 }
 
 void UntypedResponder::release_charge() {
@@ -86,18 +77,13 @@ Status ServerSession::check_response_size(std::size_t size) const {
                     unsent_bytes_, kMaxReplyBytes);
 }
 
-serialization::Writer* ServerSession::begin_response(MethodId method, std::uint64_t call_id,
+serialization::Writer* ServerSession::begin_response(std::uint64_t call_id,
                                                      const serialization::SizeCounter& size) {
   const Status status =
       check_wire_version().and_then([&] { return check_response_size(size.size); });
-  if (!status) {
-    send_error(call_id, status.error());
-    return nullptr;
-  }
-  serialization::Writer* writer =
-      begin_frame({.type = FrameType::kResponse, .call_id = call_id}, size);
-  urgent_frame_count_ -= writer != nullptr && can_delay_reply(method);
-  return writer;
+  if (status) return begin_frame({.type = FrameType::kResponse, .call_id = call_id}, size);
+  send_error(call_id, status.error());
+  return nullptr;
 }
 
 void ServerSession::send_error(std::uint64_t call_id, const Error& error) {
@@ -114,31 +100,16 @@ serialization::Writer* ServerSession::begin_frame(FrameHeader header,
                                                   const serialization::SizeCounter& size) {
   if (is_closed_) return nullptr;
   unsent_bytes_ += size.size + kQueuedFrameOverhead;
-  ++urgent_frame_count_;
   frame_queued_.notify_all();
   return &output_.begin_frame(header, size);
-}
-
-// A second message per poll would cost both ends a system call, and the client a TCP
-// acknowledgement.
-bool ServerSession::can_wait_for_write_reply() {
-  return urgent_frame_count_ == 0 && unsent_bytes_ < kMaxDelayedBytes &&
-         in_progress_bytes_[MethodId::kPutWrite] > 0;
 }
 
 Task<> ServerSession::write_replies(Runtime& runtime, FrameStream& stream) {
   while (!is_closed_) {
     while (output_.empty()) co_await frame_queued_.wait();
     co_await wait_for_ready_tasks();
-    const PollSchedule schedule = runtime.get_poll_schedule();
-    if (schedule.is_periodic() && can_wait_for_write_reply()) {
-      const TimePoint deadline = runtime.get_time() + schedule.interval / kDelaysPerPollInterval;
-      while (co_await frame_queued_.wait_until(runtime, deadline) && can_wait_for_write_reply()) {
-      }
-      co_await wait_for_ready_tasks();
-    }
     if (is_closed_) break;
-    urgent_frame_count_ = 0;
+    const PollSchedule schedule = runtime.get_poll_schedule();
     if (schedule.is_periodic() && wire_version_ >= kPollStampWireVersion) {
       output_.set_first_method(encode_poll_stamp(schedule, runtime.get_time()));
     }

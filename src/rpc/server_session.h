@@ -21,7 +21,7 @@ class ServerSession {
   void release_request(MethodId method, std::uint32_t size);
 
   // See UntypedResponder::begin_response.
-  serialization::Writer* begin_response(MethodId method, std::uint64_t call_id,
+  serialization::Writer* begin_response(std::uint64_t call_id,
                                         const serialization::SizeCounter& size);
   void send_error(std::uint64_t call_id, const Error& error);
   void send_pong();
@@ -43,13 +43,11 @@ class ServerSession {
  private:
   Status check_wire_version() const;
   Status check_response_size(std::size_t size) const;
-  bool can_wait_for_write_reply();
   // Returns null if the session is closed.
   serialization::Writer* begin_frame(FrameHeader header, const serialization::SizeCounter& size);
 
   const std::uint32_t wire_version_;
   bool is_closed_ = false;
-  std::size_t urgent_frame_count_ = 0;  // In `output_`.
   const WireVersionRange& accepted_versions_;
   std::size_t unsent_bytes_ = 0;  // Of `output_` and of the write in progress.
   FrameOutput output_;

@@ -1,4 +1,3 @@
-#include "periodic_runtime.h"
 #include "simulated_rpc_fixture.h"
 
 namespace dodeca {
@@ -80,28 +79,6 @@ TEST_F(RpcCallTest, InlineHandlerRepliesLaterAndInAnyOrder) {
   client.reset();
   simulator.run_for(100ms);
   calls.at(0).second.send_reply(EchoResponse{});  // The connection is gone.
-}
-
-TEST_F(RpcCallTest, PeriodicServerSendsTheReplyToAReadWithThatToAWrite) {
-  constexpr Address kPeriodicAddress{kAddress.host, 7001};
-  PeriodicRuntime runtime(*server_process);
-  const EchoService periodic_service(runtime, kPeriodicAddress);
-  network.get_options().latency = {.minimum = 100us, .maximum = 100us};
-  const auto measure_latency = [&](Address address, const auto& request, Duration write_duration) {
-    EXPECT_TRUE(wait_for_reply(client->call(address, EchoRequest{}, 1s)));
-    const TimePoint start_time = client_process.get_time();
-    const EchoFuture write = client->call(address, RecordWriteRequest{.delay = write_duration}, 1s);
-    EXPECT_TRUE(wait_for_reply(client->call(address, request, 1s)));
-    const Duration latency = client_process.get_time() - start_time;
-    EXPECT_TRUE(wait_for_reply(write));
-    return latency;
-  };
-  using testing::AllOf, testing::Gt, testing::Lt;
-  EXPECT_THAT(measure_latency(kPeriodicAddress, BlockReadRequest{}, 2ms), AllOf(Gt(2ms), Lt(4ms)));
-  EXPECT_THAT(measure_latency(kPeriodicAddress, BlockReadRequest{}, 99ms), AllOf(Gt(4ms), Lt(6ms)));
-  EXPECT_LT(measure_latency(kPeriodicAddress, BlockReadRequest{}, 0ms), 1ms);
-  EXPECT_LT(measure_latency(kPeriodicAddress, EchoRequest{}, 99ms), 1ms);
-  EXPECT_LT(measure_latency(kAddress, BlockReadRequest{}, 99ms), 1ms);
 }
 
 TEST_F(RpcCallTest, IdleConnectionCausesNoEvents) {

@@ -25,7 +25,6 @@ using EchoRequest = BasicEchoRequest<1>;
 using LongPollRequest = BasicEchoRequest<2>;
 using UnregisteredRequest = BasicEchoRequest<3>;
 using BlockReadRequest = BasicEchoRequest<to_integer(MethodId::kRead)>;
-using RecordWriteRequest = BasicEchoRequest<to_integer(MethodId::kPutWrite)>;
 using EchoFuture = Future<Result<EchoResponse>>;
 
 inline Buffer make_payload(std::size_t size) { return Buffer(std::string(size, 'x')); }
@@ -39,7 +38,6 @@ class EchoService {
     server_->register_handler<EchoRequest>(scope_, handler);
     server_->register_handler<LongPollRequest>(scope_, handler);
     server_->register_handler<BlockReadRequest>(scope_, handler);
-    server_->register_handler<RecordWriteRequest>(scope_, handler);
   }
 
   Address get_address() const { return server_->get_address(); }
