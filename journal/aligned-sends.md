@@ -14,7 +14,7 @@ All four ran 10 threads on the same 9 CPUs. Each sent to a node up to six times 
 - A relay thread sends once, 1 to 2 ms before the poll. While most of its peers poll periodically, the gateway's threads poll every millisecond.
   An idle cluster has no grid, so nothing waits there.
 - The earlier controller had no hysteresis: it shortened the interval until the nodes' CPUs were contended again, whatever the rate.
-  The interval now stays until the CPU delay is a quarter of the run time.
+  A pinned node now keeps its interval until the CPU delay is a quarter of the run time.
 - Several gateways of `dodeca local` divide 12 of 32 CPUs. Four have two event loops and one relay thread each.
 
 ## Measurements
@@ -48,3 +48,34 @@ come from the CPU assignment and the RPC code, which were not measured apart.
 
 **We expected the nodes to gain as much, and they gained almost nothing.** A node still had about 8 context switches and 550 us per poll, most of them for its commit.
 At 35,000/s, four gateways used 265 us per request and the nodes 430, which saturated their 19 CPUs.
+
+## Second measurement
+
+With read copies and batched writes in the nodes, on a host that stole 3 to 5 cores throughout. So the latencies say nothing of the goal, and CPU times are inflated.
+
+| Four gateways, 17,500/s; three alternating windows | Gateway us | Node us | Packets | Node switches |
+|---|---|---|---|---|
+| Replies at once (kept) | 331, 339, 324 | 663, 681, 666 | 12.7, 12.4, 12.6 | 8.7, 8.2, 8.8 |
+| Replies to reads wait up to 4 ms for those to writes (commit 72316ca7) | 333, 338, 327 | 677, 693, 686 | 12.3, 12.2, 12.1 | 9.6, 9.0, 8.9 |
+
+**Merging the replies gained nothing, and was removed.** The copies had already removed most reads, and a slow sync made its timer one more wake-up.
+
+At an offered 35,000/s, four gateways delivered 27,600/s, and one delivered 31,500/s through a cycle of 60 s, without errors. Between 6 and 15% of the
+sends were late, and 3 to 6% with a lead of 2 ms. That lead would cost every write 2 ms more, and needs a comparison of whole cycles on a quiet host.
+
+**The hysteresis was a mistake outside pinned nodes.** On 12 nodes, one client that began straight after the preload had a median of 6.3 to 8.3 ms per GET for its first
+second, against 1.3 to 1.6 ms before. Its PUTs were unchanged. In single runs of a closed loop, periodic polls lowered GETs from 38,600 to 23,900/s, and raised PUTs from 9,200 to 15,000/s.
+The hysteresis now applies only to a node on one CPU, and 8 polls with one request end the interval.
+
+## Not built
+
+| Option | Reason |
+|---|---|
+| A relay per rack | Calculated for four gateways: 48,000 messages/s each way instead of up to 86,000, for a second copy of every byte and 2 to 3 ms more per round. It pays only with more gateways |
+| The gateway's heap in huge pages | 7% and 17% less gateway CPU time in two runs on a busy machine. But a first touch can stall an event loop for 5 ms on this host, and the tail was not measured |
+| Requests serialized into one buffer per batch | A call still has three allocations in the gateway. All of RPC's user time there is about 11% of a flat profile, in which `sendmsg` has 20% and `recv` 7% |
+
+## What remains
+
+A node's poll has a fixed cost: two wake-ups of the event loop and four of a disk thread. At 83 polls/s on 240 nodes, each 100 us of it are 114 us per request
+at 17,500/s. So the nodes' target of 360 us needs a cheaper commit, not fewer packets.

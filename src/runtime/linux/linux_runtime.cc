@@ -180,7 +180,7 @@ class EpollRuntime final : public LinuxRuntime {
 
   const bool coalesces_polls_;
   LoopMonitor monitor_;
-  PollPacer poll_pacer_;
+  PollPacer poll_pacer_{is_thread_pinned()};
   PollSchedule poll_schedule_;
   TimePoint poll_delay_end_time_;
   std::uint64_t polled_request_count_ = 0;

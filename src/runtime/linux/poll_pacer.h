@@ -15,6 +15,9 @@ class PollPacer {
   static constexpr Duration kMinInterval = 3ms;
   static constexpr Duration kMaxInterval = 12ms;
 
+  // `is_pinned` is set if the thread may run on only one CPU.
+  explicit PollPacer(bool is_pinned) : is_pinned_(is_pinned) {}
+
   void record_poll(std::uint64_t request_count, TimePoint now);
   // `cpu_delay` and `run_time` are the thread's mean times per wake-up, waiting for a CPU and
   // running on it.
@@ -22,7 +25,9 @@ class PollPacer {
   Duration get_interval() const { return interval_; }
 
  private:
+  const bool is_pinned_;
   Duration interval_{};
+  int single_request_poll_count_ = 0;
   double mean_request_count_ = 1;  // Of the polls that had any.
   Duration mean_gap_{};            // Between those polls.
   TimePoint request_time_;

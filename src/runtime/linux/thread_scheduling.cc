@@ -49,6 +49,11 @@ void set_thread_priority(ThreadPriority priority) {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+bool is_thread_pinned() {
+  cpu_set_t cpus{};
+  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 && CPU_COUNT(&cpus) == 1;
+}
+
 void pin_thread(std::optional<int> cpu) {
   if (!cpu) return;
   get_unpinned_cpus();

@@ -15,5 +15,7 @@ void set_thread_priority(ThreadPriority priority);
 void pin_thread(std::optional<int> cpu);
 // Gives a thread that a pinned one has started all CPUs of the process again.
 void unpin_thread();
+// Returns whether the calling thread may run on only one CPU.
+bool is_thread_pinned();
 
 }  // namespace dodeca

@@ -24,7 +24,7 @@ struct PacedLoop {
     return pacer.get_interval();
   }
 
-  PollPacer pacer;
+  PollPacer pacer{/*is_pinned=*/true};
   TimePoint now{1h};
 };
 
@@ -55,6 +55,18 @@ TEST(PollPacerTest, IdleLoopPollsAtOnce) {
   PacedLoop loop;
   ASSERT_EQ(loop.run_load(kSharedCpuLoad, 1s), PollPacer::kMaxInterval);
   EXPECT_EQ(loop.run_load({200us, 80us, 0}, 110ms), 0ms);
+}
+
+TEST(PollPacerTest, SequentialClientAfterABurstWaitsOnlyBriefly) {
+  PacedLoop loop;
+  ASSERT_EQ(loop.run_load(kSharedCpuLoad, 1s), PollPacer::kMaxInterval);
+  for (int count = 0; count < 10; ++count) EXPECT_EQ(loop.run_load({200us, 80us, 1}, 100ms), 0ms);
+}
+
+TEST(PollPacerTest, UnpinnedThreadKeepsNoIntervalWithoutContention) {
+  PacedLoop loop{PollPacer(/*is_pinned=*/false)};
+  ASSERT_EQ(loop.run_load(kSharedCpuLoad, 1s), PollPacer::kMaxInterval);
+  EXPECT_EQ(loop.run_load({60us, 80us, 8}, 200ms), 0ms);
 }
 
 TEST(PollScheduleTest, FindsThePollsOnBothSidesOfTheOrigin) {
