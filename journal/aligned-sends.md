@@ -65,7 +65,8 @@ sends were late, and 3 to 6% with a lead of 2 ms. That lead would cost every wri
 
 **The hysteresis was a mistake outside pinned nodes.** On 12 nodes, one client that began straight after the preload had a median of 6.3 to 8.3 ms per GET for its first
 second, against 1.3 to 1.6 ms before. Its PUTs were unchanged. In single runs of a closed loop, periodic polls lowered GETs from 38,600 to 23,900/s, and raised PUTs from 9,200 to 15,000/s.
-The hysteresis now applies only to a node on one CPU, and 8 polls with one request end the interval.
+The hysteresis now applies only to a node on one CPU, and 8 polls with one request end the interval. On a busy machine, three alternating runs
+of that GET then had a median of 0.4 ms, as before the grid, against 12 to 13 ms without this rule. The closed loop was not measured again.
 
 ## Not built
 
