@@ -1,5 +1,6 @@
 #include "cluster/owner_round.h"
 
+#include "cluster/slow_slots.h"
 #include "cluster/write_flow_control.h"
 #include "map/availability.h"
 
@@ -91,12 +92,8 @@ Task<Status> OwnerRound::run_until_quorum() {
 void OwnerRound::avoid_slow_owners() {
   LateReplyTracker& tracker = connection_.get_late_reply_tracker();
   const TimePoint now = runtime_.get_time();
-  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
-    if (is_needed(slot, Phase::kIdle) && tracker.is_slow(route_.holders[slot].node, now))
-      slow_slots_.insert(slot);
-  }
-  // No read can do without that many, and a stall of this process is the likelier cause.
-  if (slow_slots_.size() > kParitySlotCount) slow_slots_ = {};
+  slow_slots_ = get_slow_slots(connection_, route_, kParitySlotCount) &
+                (options_.eligible_slots - options_.accepted_slots);
   if (slow_slots_.empty()) return;
   is_degraded_ = !(options_.initial_slots & slow_slots_).empty();
   options_.initial_slots = options_.initial_slots - slow_slots_;

@@ -1,5 +1,8 @@
 #include "object/cache/home_client.h"
 
+#include <algorithm>
+
+#include "cluster/slow_slots.h"
 #include "common/rare_path.h"
 
 namespace dodeca {
@@ -19,6 +22,8 @@ constexpr Duration kCheckInterval = 5ms;
 constexpr int kHedgeCost = 8;
 constexpr int kMaxHedgeCredit = 32 * kHedgeCost;
 constexpr Duration kRequestTimeout = 5s;
+// Among the owners of a group. Each avoided home can turn a call into 8.
+constexpr int kMaxAvoidedHomeCount = 2;
 
 template <class NodeSet, class Response>
 void record_persistence(NodeSet& volatile_nodes, NodeId node, const Result<Response>& reply) {
@@ -37,6 +42,8 @@ struct HomeClient::Fetch {
 
   std::optional<HomeReply> reply;
   int pending_count = 0;
+  boost::container::static_vector<NodeId, 2> answered_nodes;
+  std::optional<TimePoint> reply_deadline;  // Set at the end of the fetch. See LateReplyTracker.
   Notifier changed;
 };
 
@@ -78,6 +85,12 @@ Task<std::optional<HomeReply>> HomeClient::fetch_copy(const GroupRoute& route,
   const auto is_waiting = [&] { return !fetch->has_copy() && fetch->pending_count > 0; };
   const HomeList homes = list_reachable_homes(route, request.key_hash);
   HomeList asked_homes;
+  LateReplyTracker& tracker = connection_.get_late_reply_tracker();
+  const auto is_slow = [&](const Holder* home) { return tracker.is_slow(home->node, start_time); };
+  // Two slow disks are probably just busy, and asking the owners would add to that.
+  const auto slow_count = std::ranges::count_if(homes, is_slow);
+  const bool avoids_slow_homes =
+      slow_count == 1 && !get_slow_slots(connection_, route, kMaxAvoidedHomeCount).empty();
   for (const Holder* home : homes) {
     const bool is_last = home == homes.back();
     const WaitLimits limits = is_volatile(*home) ? kVolatileLimits : kPersistentLimits;
@@ -85,6 +98,10 @@ Task<std::optional<HomeReply>> HomeClient::fetch_copy(const GroupRoute& route,
       return get_silence(*other) >= (is_last ? limits.max_silence : kStalledDuration);
     };
     if (is_stalled(home)) continue;
+    if (avoids_slow_homes && is_slow(home)) {
+      if (tracker.try_begin_probe(home->node, start_time)) start_probe(*home, request);
+      continue;
+    }
     start_call(*home, request, fetch);
     asked_homes.push_back(home);
     for (TimePoint check_time = runtime.get_time() + kStalledDuration; is_waiting();) {
@@ -100,7 +117,21 @@ Task<std::optional<HomeReply>> HomeClient::fetch_copy(const GroupRoute& route,
     if (fetch->has_copy() || is_volatile(*home)) break;
   }
   if (is_waiting()) count_rare_path("read stops waiting for a home");
+  fetch->reply_deadline =
+      LateReplyTracker::compute_deadline(start_time, runtime.get_time(), /*is_write=*/false);
+  for (const Holder* home : asked_homes) {
+    if (std::ranges::count(fetch->answered_nodes, home->node) == 0)
+      tracker.record_pending_request(home->node, *fetch->reply_deadline);
+  }
   co_return std::exchange(fetch->reply, std::nullopt);
+}
+
+void HomeClient::start_probe(const Holder& home, const GetCopyRequest& request) {
+  const TimePoint now = connection_.get_runtime().get_time();
+  const auto fetch = std::make_shared<Fetch>();
+  fetch->reply_deadline =
+      LateReplyTracker::compute_deadline(now, now + kStalledDuration, /*is_write=*/false);
+  start_call(home, request, fetch);
 }
 
 void HomeClient::start_call(const Holder& home, const GetCopyRequest& request,
@@ -108,10 +139,15 @@ void HomeClient::start_call(const Holder& home, const GetCopyRequest& request,
   ++fetch->pending_count;
   connection_.get_rpc_client()
       .prepare_call(home.address, request, kRequestTimeout)
-      .set_callback([volatile_nodes = volatile_nodes_, node = home.node,
+      .set_callback([volatile_nodes = volatile_nodes_, node = home.node, connection = &connection_,
                      fetch = std::move(fetch)](Result<GetCopyResponse> response) {
         record_persistence(*volatile_nodes, node, response);
         --fetch->pending_count;
+        fetch->answered_nodes.push_back(node);
+        if (fetch->reply_deadline) {
+          connection->get_late_reply_tracker().record_reply(node, *fetch->reply_deadline,
+                                                            connection->get_runtime().get_time());
+        }
         if (response && !fetch->has_copy()) {
           fetch->reply = HomeReply{std::move(*response), fetch->reply.has_value()};
         }

@@ -42,6 +42,8 @@ class HomeClient {
   HomeList list_reachable_homes(const GroupRoute& route, std::uint64_t key_hash) const;
   Duration get_silence(const Holder& home) const;
   bool is_volatile(const Holder& home) const { return volatile_nodes_->contains(home.node); }
+  // Only measures whether a slow home still replies late.
+  void start_probe(const Holder& home, const GetCopyRequest& request);
   void start_call(const Holder& home, const GetCopyRequest& request, std::shared_ptr<Fetch> fetch);
 
   ClusterConnection& connection_;

@@ -17,12 +17,22 @@ struct FaultCase {
   const char* expected_symptom;
 };
 
+constexpr FaultCase kFaultCases[] = {{"SlowSyncs", Fault::kSlowSyncs, "syncs take 3s"},
+                                     {"LinkDelay", Fault::kLinkDelay, "round trips take 600ms"},
+                                     {"Pauses", Fault::kPauses, "does not run for "}};
+
 std::ostream& operator<<(std::ostream& stream, const FaultCase& fault_case) {
   return stream << fault_case.name;
 }
 
 class SlowMemberFixture {
  protected:
+  explicit SlowMemberFixture(std::size_t copy_cache_bytes = 0)
+      : cluster_({.group_count = 8,
+                  .network = {.window_size = 64 << 20},
+                  .copy_cache_bytes = copy_cache_bytes,
+                  .witness = kEagerWitness}) {}
+
   void set_fault(Machine& machine, Fault fault, bool is_active = true) {
     if (fault == Fault::kSlowSyncs) {
       machine.disk->get_options().sync_delay = is_active ? 3s : 0s;
@@ -66,7 +76,7 @@ class SlowMemberFixture {
     return names;
   }
 
-  ScriptedCluster cluster_{{.group_count = 8, .network = {.window_size = 64 << 20}}};
+  ScriptedCluster cluster_;
   Machine& first_node_ = *cluster_.get_nodes()[2];
   Machine& second_node_ = *cluster_.get_nodes()[6];
   std::optional<LatencyLoad> load_;
@@ -138,11 +148,24 @@ TEST_P(SlowMemberTest, LeadershipMovesOnceToAMonitorThatIsNotSlow) {
   expect_healthy_latency();
 }
 
-INSTANTIATE_TEST_SUITE_P(Faults, SlowMemberTest,
-                         testing::Values(FaultCase{"SlowSyncs", Fault::kSlowSyncs, "syncs take 3s"},
-                                         FaultCase{"LinkDelay", Fault::kLinkDelay,
-                                                   "round trips take 600ms"},
-                                         FaultCase{"Pauses", Fault::kPauses, "does not run for "}),
+INSTANTIATE_TEST_SUITE_P(Faults, SlowMemberTest, testing::ValuesIn(kFaultCases),
+                         testing::PrintToStringParamName());
+
+class SlowHomeTest : public testing::TestWithParam<FaultCase>, public SlowMemberFixture {
+ protected:
+  SlowHomeTest() : SlowMemberFixture(/*copy_cache_bytes=*/16 << 20) {}
+  ~SlowHomeTest() override { load_.reset(); }
+};
+
+TEST_P(SlowHomeTest, ReadsOfCopiesWaitNeitherForANodeNorForAMonitor) {
+  start_load({.writes_per_second = 50});
+  for (Machine* machine : {&second_node_, &cluster_.get_leader()})
+    set_fault(*machine, GetParam().fault);
+  cluster_.simulator.run_for(15s);
+  expect_healthy_latency();
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, SlowHomeTest, testing::ValuesIn(kFaultCases),
                          testing::PrintToStringParamName());
 
 // The run outlasts the time for which a gateway relies on its own observation.
