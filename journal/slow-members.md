@@ -12,6 +12,8 @@ All figures are measured in the simulator's virtual time, with one seed. A healt
 | Two distant nodes | Read p99 391 ms | The budget of one hedge per round ran out | The same | 1.4 ms |
 | One or two pausing nodes | Read p99 4.1 and 4.7 ms | Each pause was discovered anew | The same | 1.4 ms |
 | A distant or pausing home of read copies | Read p99 151 and 21 ms; 2.7 when healthy | Each read waited for its home until a limit | The same, for homes | 3.0 and 3.3 ms |
+| Two nodes with slow syncs | Write p99 7.5 ms | Their peers pulled back the versions that they had freed, each with a commit | Those pulls skip such a version | 5.4 ms |
+| A distant monitor, with read copies | About 1% of the reads waited 25 ms | They expected its feed | A feed with 8 pending polls counts as failed | Read p99 2.7 ms |
 | A distant node, 2,000 writes/s of 4 KiB | Write p99 1,408 ms | The bytes in transit filled its window, so writers waited. The window then shrank to 250 ms of completions, below the round trip | No pacing for an owner at 85% of its peers' rate | 8.1 ms; 7.4 when healthy |
 | Slow syncs, 150 writes/s | Write p99 1,301 ms | The same | The same, and an open loop ends the pacing after 4 latencies instead of 1.5 s | 6.1 ms |
 | Slow syncs, and a lease of another rack | Granted after 12.2 s, of a timeout of 15 s | The grant waited for every barrier owner | It needs only `--min-pieces` of them | 2.8 s |
@@ -58,6 +60,8 @@ leased. The late owner may be one of those 10, so it must still send heartbeats.
 - The reply to a probe first counted toward its read. A node with slow syncs answers reads at once with an outdated version, so those reads needed a second round.
 - A leader first resigned on its own first slow report. When all monitors became distant at once, that report preceded the others. It now waits for 7 s.
 - We feared that avoiding a busy hard disk would multiply seeks. On 12 modelled disks without a page cache, at 42% to over 100% utilization, seeks per range changed by under 1%.
+- One stall first kept a node avoided for up to 10 s, which cost a recovered home its reads. A prompt reply now ends that, unless the node has stalled again.
+- Reads and writes first shared a node's deadline, so its prompt reads hid its overdue writes for about 9 s.
 - We expected long commits to mark only a faulty disk. A disk at half speed under a saturating ingest also has them, and is now named too, although it misses no write.
   Any limit on the size of the batch would also have hidden a faulty disk under load.
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "common/ids.h"
@@ -12,13 +13,18 @@ namespace dodeca {
 // all of them makes none slow. It performs no I/O.
 class LateReplyTracker {
  public:
-  // Returns the time after which a reply to a round with these times is late.
-  static TimePoint compute_deadline(TimePoint start_time, TimePoint end_time, bool is_write);
+  struct Deadline {
+    TimePoint time = kNoDeadline;  // A later reply is late.
+    bool is_write = false;
+  };
+
+  // For the requests of a round with these times.
+  static Deadline compute_deadline(TimePoint start_time, TimePoint end_time, bool is_write);
 
   // A round has ended while its request to `node` was pending.
-  void record_pending_request(NodeId node, TimePoint deadline);
+  void record_pending_request(NodeId node, Deadline deadline);
   // Such a request has completed or failed.
-  void record_reply(NodeId node, TimePoint deadline, TimePoint now);
+  void record_reply(NodeId node, Deadline deadline, TimePoint now);
 
   bool is_slow(NodeId node, TimePoint now) const;
   // Returns whether a read should also ask the slow `node`, to find out whether it still is.
@@ -26,8 +32,12 @@ class LateReplyTracker {
 
  private:
   struct NodeState {
-    TimePoint reply_deadline = kNoDeadline;  // The earliest one since the last reply.
-    TimePoint slow_until = TimePoint::min();
+    // The earliest since the last reply, by is_write: a node with slow syncs answers reads at once.
+    std::array<TimePoint, 2> reply_deadlines{kNoDeadline, kNoDeadline};
+    TimePoint hold_start_time;
+    TimePoint hold_end_time = TimePoint::min();
+    TimePoint repeated_hold_end_time = TimePoint::min();  // Set by a second stall during a hold.
+    bool is_last_reply_late = false;
     TimePoint next_probe_time = TimePoint::min();
   };
 

@@ -52,8 +52,8 @@ class OwnerRound {
     send_ = [&](HolderIndex holder, bool is_probe) {
       send(holder).set_callback([self = self_, &handle, holder, is_probe,
                                  node = route_.holders[holder].node](auto reply) {
-        if (self->round == nullptr) return self->record_ignored_reply(node);
-        if (is_probe) return;  // A slow owner often has an outdated version.
+        // A probe never counts, because a slow owner often has an outdated version.
+        if (self->round == nullptr || is_probe) return self->record_ignored_reply(node);
         if (reply) {
           self->round->handle_outcome(holder, handle(holder, *reply));
         } else {
@@ -73,7 +73,7 @@ class OwnerRound {
 
     OwnerRound* round = nullptr;  // Null after the end.
     ClusterConnection* connection = nullptr;
-    TimePoint reply_deadline = kNoDeadline;
+    LateReplyTracker::Deadline reply_deadline{};
   };
 
   struct HolderState {

@@ -8,6 +8,7 @@
 #include "node/reconciliation/reply_queue.h"
 #include "node/services/request_validation.h"
 #include "record/upload_rules.h"
+#include "record/version_history.h"
 #include "runtime/work_scheduler.h"
 
 namespace dodeca {
@@ -27,6 +28,15 @@ std::vector<WriteId> find_newer_writes(Store& store, ShardId shard,
       ids.push_back(remote.id);
   }
   return ids;
+}
+
+// Returns whether `record` is a plain version of an object that has a higher saved one in `store`.
+bool has_saved_successor(Store& store, ShardId shard, const WriteRecord& record) {
+  if (record.key.kind != KeyKind::kObject || !record.version || !is_unversioned(*record.version))
+    return false;
+  const auto saved = store.find_saved_version(shard, record.key);
+  return saved && *saved && is_unversioned(*(*saved)->record.version) &&
+         (*saved)->record.version->tag > record.version->tag;
 }
 
 const RangeSummary* find_summary(const std::vector<RangeSummary>& summaries, SummaryRange range) {
@@ -385,9 +395,20 @@ Task<Status> RecordPuller::pull_successors(ShardId shard, const Source& source,
 
 Task<Status> RecordPuller::store_records(ShardId shard, const Source& source,
                                          std::vector<WriteRecord> records) {
-  co_await store_.run_lookups([&] {
-    for (const WriteRecord& record : records) store_.look_up_write_effects(shard, record);
+  // A slow source still has versions that this owner has freed. Each would cost a commit.
+  const std::set<WriteId> freed_ids = co_await store_.run_lookups([&] {
+    std::set<WriteId> ids;
+    for (const WriteRecord& record : records) {
+      store_.look_up_write_effects(shard, record);
+      if (source.options.skips_recent_commits &&
+          recent_commits_.contains_write(record.id, connection_.get_runtime().get_time()) &&
+          has_saved_successor(store_, shard, record)) {
+        ids.insert(record.id);
+      }
+    }
+    return ids;
   });
+  std::erase_if(records, [&](const WriteRecord& record) { return freed_ids.contains(record.id); });
   Status status;
   TaskScope writes;
   for (WriteRecord& record : records) {

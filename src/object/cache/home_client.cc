@@ -43,7 +43,7 @@ struct HomeClient::Fetch {
   std::optional<HomeReply> reply;
   int pending_count = 0;
   boost::container::static_vector<NodeId, 2> answered_nodes;
-  std::optional<TimePoint> reply_deadline;  // Set at the end of the fetch. See LateReplyTracker.
+  std::optional<LateReplyTracker::Deadline> reply_deadline;  // Set at the end of the fetch.
   Notifier changed;
 };
 

@@ -93,7 +93,11 @@ void WitnessValidator::start_round() {
   for (const MonitorInfo& monitor : map->header.monitors) {
     if (!monitor.is_voter) continue;
     ++state->voter_count;
-    if (pending_poll_counts_[monitor.id] < kMaxPendingCount) poll_monitor(monitor, request, state);
+    if (pending_poll_counts_[monitor.id] < kMaxPendingCount) {
+      poll_monitor(monitor, request, state);
+    } else {
+      feeds_.record_poll(*round, monitor.id, nullptr);  // No read should wait for a slow monitor.
+    }
   }
   scope_.spawn(check_seal(make_route(*map, group), state));
 }
