@@ -25,6 +25,9 @@ The writes above 1.1 times the steady p99 fell from 25-38 to 9-14 of 4,000, and 
 `NodeInfo::fence_epoch` had two more jobs. It invalidated an expiry in flight, which the lease's own epoch now does too. And a monitor recovery infers a grace period from it,
 which is why the release of a node that is down still fences. The rule applies from feature version 4, so older logs replay unchanged.
 
+We first assumed that no write needs the released node. But one that begins after the release, on a gateway that lacks that map, then failed beside a full disk
+(`FullDiskFailsNoWriteUnderSupersededMap`). A write round that is delayed or would fail now repeats if the latest map counts more owners.
+
 ## The duration of the catch-up
 
 The 14 s were the scheduler's floor, not a cost: a node that returns after 40 s has about 300 slices of work, and on a shared CPU it paused for 50 ms after each.

@@ -38,6 +38,14 @@ bool is_capacity_error(ErrorCode code) {
   return code == ErrorCode::kNoSpace || code == ErrorCode::kOverloaded;
 }
 
+// The end of a lease fences nothing, but a write may need the owner that it adds.
+bool has_uncounted_owner(ClusterConnection& connection, const GroupRoute& route,
+                         const RoundOptions& options) {
+  const MapPointer map = connection.get_map();
+  return options.waits_for_busy_owners && map->epoch != route.map_epoch &&
+         !(get_counted_slots(*map, route.group) - route.counted_slots).empty();
+}
+
 }  // namespace
 
 OwnerRound::OwnerRound(ClusterConnection& connection, const GroupRoute& route, RoundOptions options)
@@ -73,7 +81,13 @@ Task<Status> OwnerRound::run_until_quorum() {
     }
     record_up_holders();
     send_missing_requests();
-    if (can_reach_quorum() || may_reach_quorum_after_barrier()) {
+    const bool is_reachable = can_reach_quorum();
+    if ((is_degraded_ || !is_reachable) && has_uncounted_owner(connection_, route_, options_)) {
+      co_return make_error(ErrorCode::kStaleEpoch,
+                           "a map after epoch={} counts more owners of group={}", route_.map_epoch,
+                           to_integer(route_.group));
+    }
+    if (is_reachable || may_reach_quorum_after_barrier()) {
       co_await changed_.wait_until(runtime_, get_wake_time());
     } else if (error_ && is_disk_error(error_->code) && !std::exchange(is_map_refreshed, true)) {
       // Such an error can precede every fence, and a newer map may count other owners.
