@@ -73,3 +73,9 @@ A profile of 48 nodes on a busy machine, in which a rack missed about 13,000 pie
 In another run, each shard made 26 calls: 11 summaries, 3.5 levels of the tree, a listing, the records, 1.2 for successors, and 8.3 for blocks.
 No part dominates, and none was changed. Merging the levels of the tree into one call and asking 8 owners instead of 11 would remove 5 of the 26.
 Only [parking](background-cost.md#decoding-or-parking) has halved the cost.
+
+## Not measured
+
+No run on 240 nodes has confirmed these changes. In our runs of `./dev bench rack-return`, the host took 12 to 16 of the 32 cores. A steady write already
+had a median of 150 ms at 10,000 requests/s, and the runs at 35,000/s did not end within 90 s. So the share of the fences in a real window is arithmetic, and the 4.1 s are simulated.
+The barrier's own work, the reconnects and the returning nodes' replay were not separated.
