@@ -34,9 +34,11 @@ void PollPacer::record_poll(std::uint64_t request_count, TimePoint now) {
 }
 
 void PollPacer::update_interval(Duration cpu_delay, Duration run_time, TimePoint now) {
-  if (now - request_time_ > kIdleTimeout || single_request_poll_count_ == kSequentialPollCount) {
+  const bool is_idle = now - request_time_ > kIdleTimeout;
+  if (is_idle || single_request_poll_count_ == kSequentialPollCount) {
+    // Without an interval, many clients cause such polls too, and must still raise the mean.
+    if (is_idle || interval_ > 0ns) mean_request_count_ = 1;
     interval_ = {};
-    mean_request_count_ = 1;
     return;
   }
   // Waiting saves nothing if no further request arrives meanwhile, as with one sequential client.
