@@ -17,6 +17,10 @@ Task<Result<VersionId>> write_version(ObjectClient& client, ObjectKey key, WallT
   co_return get_version_id(*writer->get_version().extension);
 }
 
+Task<> store_result(Task<Result<VersionId>> task, std::optional<Result<VersionId>>& result) {
+  result = co_await std::move(task);
+}
+
 class VersionScenarioTest : public testing::Test {
  protected:
   // The clients first need their maps.
@@ -95,6 +99,28 @@ TEST_F(VersionScenarioTest, GatewayThatMissedTheEnablingKeepsTheNullVersion) {
   cluster_.remove_partition(partition);
   EXPECT_NE(put_version(gateway), kNullVersionId);
   EXPECT_TRUE(has_version(kNullVersionId));
+}
+
+// The removal's link has a higher tag than the paused write, and its scan can miss that version.
+TEST_F(VersionScenarioTest, PausedWriteIsTheLatestAfterTheRemovalOfALaterOne) {
+  enable_versioning();
+  Machine& gateway = *cluster_.get_gateways()[0];
+  put_version(gateway);
+  for (Duration delay = 0us;; delay += 500us) {
+    std::optional<Result<VersionId>> id;
+    gateway.process->spawn(
+        store_result(write_version(*gateway.client, key_, gateway.process->get_wall_time()), id));
+    cluster_.simulator.run_for(delay);
+    if (id) break;
+    cluster_.set_paused(gateway, true);
+    EXPECT_TRUE(run_task(versions_.remove_version(make_version_key(key_, put_version(machine_)))));
+    cluster_.set_paused(gateway, false);
+    cluster_.simulator.run_until([&] { return id.has_value(); }, 60s);
+    const VersionId expected_id = id.value().value();
+    const WriteRecord head = run_task(machine_.client->get_record(key_)).value();
+    ASSERT_TRUE(get_version_id(*head.version->extension) == expected_id)
+        << "delay_us=" << delay / 1us;
+  }
 }
 
 TEST_F(VersionScenarioTest, LongHistoryAddsNoEvents) {
