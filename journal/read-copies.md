@@ -47,7 +47,14 @@ A machine of 32 vCPUs at a load average of about 100, so its latencies mean noth
 | Off | | 100% | 205, 230, 231 | 447, 482, 505 | 25, 26, 28 |
 | On | 95, 92, 94% | 2.8, 3.6, 3.2% | 208, 201, 206 | 394, 395, 408 | 42, 38, 42 |
 
-The nodes save less than the calls suggest, because at this rate their cost is in the writes and the polls.
+The same with `--gateways 4 --gateway-threads 1` and their caches. The shares include the cold start:
+
+| | No call | One call | Validated by owners | Full reads | Gateways | Nodes | GET p50, ms | GET p99, ms |
+|---|---|---|---|---|---|---|---|---|
+| Off | 36 to 38% | | 24 to 25% | 38 to 39% | 340, 394, 386 | 490, 539, 552 | 15.6, 12.9, 13.8 | 54, 35, 36 |
+| On | 43 to 44% | 41% | 9 to 10% | 6 to 7% | 344, 349, 368 | 483, 487, 522 | 10.4, 9.2, 11.0 | 70, 38, 67 |
+
+The p99 was worse in all three pairs, and that of the writes in two. The nodes save less than the calls suggest, because at this rate their cost is in the writes and the polls.
 
 The same machine, `hard-disks --objects 50000 --cold-percent 80 --warm-up 20 --duration 50`, modelled, one run each:
 
