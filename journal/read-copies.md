@@ -56,12 +56,14 @@ The same with `--gateways 4 --gateway-threads 1` and their caches. The shares in
 
 The p99 was worse in all three pairs, and that of the writes in two. The nodes save less than the calls suggest, because at this rate their cost is in the writes and the polls.
 
-The same machine, `hard-disks --objects 50000 --cold-percent 80 --warm-up 20 --duration 50`, modelled, one run each:
+The same machine, `hard-disks --objects 50000 --cold-percent 80 --warm-up 20 --duration 50`, modelled, with one run off and three on:
 
 | | Requests/s of 1,750 | Errors | Seeks/s of one disk | Worst read p99 |
 |---|---|---|---|---|
 | Off | 523 | 30,004 | Saturated | 60 s |
-| On | 1,747 | 0 | 59, at 50% of its time | 225 ms in the first window, 64 to 78 ms in the last three |
+| On | 1,747 in each | 0 | 59, 69, 60, at 50 to 58% of its time | 225, 128, 120 ms in the cold first window; 64 to 78 ms in the three windows of the maintenance |
+
+The writes, which need no hard disk, had a p99 of 58 to 90 ms in those three windows. So the machine's load may explain much of the excess over 50 ms. An idle machine has not shown that.
 
 ## Removed rules
 
@@ -72,6 +74,7 @@ random seeds use copies in memory. Copies on disk have only directed scenarios, 
 
 ## Open
 
+- No maintenance cycle was run with copies off and on, and one client on an idle cluster was not timed.
 - A full read makes no mark, so the next read of that key asks 6 owners. `ReadResponse` would need the staged flag.
 - Conditional writes, deletions and completions send no copy. The next read replaces the outdated one, at the cost of up to 15 calls.
 - A filtered feed needs the placement hash in each announcement, and a rule for a home that has lost its group.
