@@ -112,8 +112,9 @@ std::string CopyLog::format_segment_name(std::uint64_t number) const {
 Task<> CopyLog::open_files() {
   const auto names = co_await options_.directory->list_names();
   for (const std::string& name : names.value_or(std::vector<std::string>())) {
+    if (!name.starts_with(options_.name + '-')) continue;
     std::uint64_t number = 0;
-    std::from_chars(name.data() + name.rfind('-') + 1, name.data() + name.size(), number);
+    std::from_chars(name.data() + options_.name.size() + 1, name.data() + name.size(), number);
     if (name != format_segment_name(number)) continue;
     next_segment_number_ = std::max(next_segment_number_, number + 1);
     const auto file = co_await options_.directory->open_file(name, OpenMode::kExisting);
