@@ -7,7 +7,7 @@
 namespace dodeca {
 namespace {
 
-constexpr std::uint64_t kSeedsPerPart = 8;
+constexpr std::uint64_t kSeedsPerPart = 12;
 
 class TailRunTest : public testing::TestWithParam<std::uint64_t> {};
 

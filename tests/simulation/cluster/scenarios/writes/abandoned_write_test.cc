@@ -3,6 +3,7 @@
 #include "object/multipart/multipart.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "simulation/cluster/harness/test_requester.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -334,29 +335,45 @@ TEST_F(DelayedWriteTest, DoesNotUndoALaterDeletionThatIsCollectedAndForgotten) {
   EXPECT_EQ(read_label(), "deleted");
 }
 
-Task<> write_until(Machine& gateway, Target target, Kind kind, TimePoint end_time,
-                   Duration& max_duration, int& finished_count) {
-  while (gateway.process->get_time() < end_time) {
-    TestRequester requester(gateway.process->get_time());
-    const Status status = co_await run_write(gateway, target, kind, "label", &requester);
-    EXPECT_TRUE(status) << status.error().message;
-    max_duration = std::max(max_duration, gateway.process->get_time() - requester.arrival.max_time);
+class ContendedKeyTest : public DelayedWriteTest {
+ protected:
+  static constexpr int kWriterCount = 48;
+
+  // Runs kWriterCount writers for 5 s, without a fault. `get_kind` takes the index of a writer.
+  void run_writers(const std::function<Kind(int)>& get_kind) {
+    for (int index = 0; index < kWriterCount; ++index) {
+      Machine& gateway = *cluster_.get_gateways()[index % 2];
+      gateway.process->spawn(
+          write_until(gateway, get_kind(index), gateway.process->get_time() + 5s));
+    }
+    ASSERT_TRUE(cluster_.wait_until([&] { return finished_count_ == kWriterCount; }, 60s));
   }
-  ++finished_count;
+  Task<> write_until(Machine& gateway, Kind kind, TimePoint end_time) {
+    while (gateway.process->get_time() < end_time) {
+      TestRequester requester(gateway.process->get_time());
+      const Status status = co_await run_write(gateway, target_, kind, "label", &requester);
+      EXPECT_TRUE(status || has_error_code(status, ErrorCode::kSuperseded));
+      refusal_count_ += status ? 0 : 1;
+      max_duration_ =
+          std::max(max_duration_, gateway.process->get_time() - requester.arrival.max_time);
+    }
+    ++finished_count_;
+  }
+
+  Duration max_duration_{};
+  int refusal_count_ = 0;
+  int finished_count_ = 0;
+};
+
+TEST_F(ContendedKeyTest, RefusesNoOrderedWrite) {
+  run_writers([](int index) { return index % 8 == 0 ? Kind::kRevision : Kind::kConditionalPut; });
+  EXPECT_EQ(refusal_count_, 0);
+  EXPECT_GT(max_duration_, 1s);
 }
 
-TEST_F(DelayedWriteTest, ContendedKeyRefusesNoWriteWithoutAFault) {
-  constexpr int kWriterCount = 48;
-  Duration max_duration{};
-  int finished_count = 0;
-  for (int index = 0; index < kWriterCount; ++index) {
-    Machine& gateway = *cluster_.get_gateways()[index % 2];
-    gateway.process->spawn(
-        write_until(gateway, target_, index % 8 == 0 ? Kind::kRevision : Kind::kConditionalPut,
-                    gateway.process->get_time() + 5s, max_duration, finished_count));
-  }
-  ASSERT_TRUE(cluster_.wait_until([&] { return finished_count == kWriterCount; }, 60s));
-  EXPECT_GT(max_duration, 2 * kMaxPromptWriteAge);
+TEST_F(ContendedKeyTest, RefusesNoOrderedWriteBesideAnUnconditionalWriter) {
+  run_writers([](int index) { return index == 0 ? Kind::kPut : Kind::kConditionalPut; });
+  EXPECT_KNOWN_BUG("M37", refusal_count_ == 0);
 }
 
 TEST_F(DelayedWriteTest, CommitInTransitDoesNotUndoALaterConditionalWrite) {

@@ -70,7 +70,10 @@ TEST_P(SaturatingWriterTest, NodesAtHalfSpeedKeepUpAndALeaseIsGranted) {
   slow_down_disk(1, 2);
   load_->start_closed_loop(case_.writer_count);
   EXPECT_GT(load_->measure_interval(40s).success_count, case_.writer_count);
-  EXPECT_THAT(get_slow_node_message(), testing::Not(testing::ContainsRegex("misses|lacks")));
+  const std::string message = get_slow_node_message();
+  EXPECT_THAT(message, testing::Not(testing::ContainsRegex("misses|lacks")));
+  for (int index = 2; index < kSlotCount; ++index)
+    EXPECT_THAT(message, testing::Not(testing::HasSubstr(get_node(index).name)));
   const NodeSelector rack{.racks = {get_node(5).rack}};
   const MaintenanceResponse lease =
       cluster_.call_leader(RequestMaintenanceRequest{rack, 10min}).value();
