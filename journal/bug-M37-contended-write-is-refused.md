@@ -11,5 +11,7 @@ Once one that arrived 250 ms later has passed it, it must not replace that versi
 Seeds 141, 165, 171, 261 and 327 of 400 failed at 79a8355f, after 643 to 878 ms. So slow steps suffice, without a later unconditional write. That path is not analysed.
 
 **Not fixed.** An overtaken write could count as overwritten, as an unconditional one does, if its condition held for the version before the later write. A fix should restore the checker's 1 s.
+Unconditional writes could also wait for the earlier ordered ones, and then stage again. By reasoning, that only moves the 503 in a versioned bucket, to the waiting PUTs that pass each other.
+If those also waited for each other, one tag change could start a queue on a hot key that never drains.
 
 **Test.** `ContendedKeyTest.RefusesNoOrderedWriteBesideAnUnconditionalWriter` is the expected failure.
