@@ -70,6 +70,17 @@ A commit on a worker costs two further context switches, a futex, an eventfd and
 commit anyway, so it can make the system calls itself. [An earlier attempt](group-commit.md#worker-pool-or-io_uring) was rejected because it delayed every read. Now it happens
 only between periodic polls, and only while recent commits take under two thirds of the interval.
 
+In the three runs above, the median write took 27.9, 28.9 and 28.7 ms, against 27.4, 29.4 and 29.4 on a worker. On 240 nodes the two ways took turns of 3 s. Only two pairs of turns had
+under one stolen core, both with four gateways at 35,000 requests/s:
+
+| | Node CPU per request, us | Context switches per request | p99 of all requests, ms | The same in the worse second |
+|---|---|---|---|---|
+| On a worker | 365; 384 | 5.0; 5.0 | 73; 79 | 74; 81 |
+| On the loop's thread | 351; 361 | 4.0; 3.7 | 79; 78 | 81; 94 |
+
+So it saves 4 to 6% there, and has not shortened the tail; a slightly longer one is not excluded. The other seven pairs had 2 to 10 stolen cores and showed no gain, probably because such slow commits
+return to the worker. With four gateways at 17,500 requests/s and 7 to 10 stolen cores, a node took 548 to 722 us either way, so **the goal of 360 us is missed**.
+
 A hung disk must still be reported as `DISK_STALLED`, and must not stop reads from memory. So the calls run between two iterations, when no coroutine is running or ready, and
 a standby thread runs the loop after 100 to 200 ms. With forced periodic polls and a frozen file system, the main thread waited in the kernel and the node reported the stall.
 
