@@ -56,21 +56,24 @@ The same with `--gateways 4 --gateway-threads 1` and their caches. The shares in
 
 The p99 was worse in all three pairs, and that of the writes in two. The nodes save less than the calls suggest, because at this rate their cost is in the writes and the polls.
 
-The same machine, `hard-disks --objects 50000 --cold-percent 80 --warm-up 20 --duration 50`, modelled, with one run off and three on:
+The same machine, `hard-disks --objects 50000 --cold-percent 80 --warm-up 20 --duration 50`, modelled, with one run off and four on:
 
 | | Requests/s of 1,750 | Errors | Seeks/s of one disk | Worst read p99 |
 |---|---|---|---|---|
 | Off | 523 | 30,004 | Saturated | 60 s |
-| On | 1,747 in each | 0 | 59, 69, 60, at 50 to 58% of its time | 225, 128, 120 ms in the cold first window; 64 to 78 ms in the three windows of the maintenance |
+| On | 1,747 or 1,748 | 0 | 59, 69, 60, 68, at 50 to 58% of its time | 225, 128, 120, 115 ms in the cold first window; 57 to 78 ms in the three windows of the maintenance |
 
-The writes, which need no hard disk, had a p99 of 58 to 90 ms in those three windows. So the machine's load may explain much of the excess over 50 ms. An idle machine has not shown that.
+The writes, which need no hard disk, had a p99 of 44 to 90 ms in those three windows. So the machine's load may explain a part of the excess over 50 ms. No run was on an idle machine.
+
+One run of `steady-load --no-gateway-cache --rate 25000 --duration 40` on 240 nodes and 32 vCPUs served 24,966 requests/s without an error, 91.5% of the reads from copies.
+The gateway took 176 us per request and the nodes 343. The worst p99 was 647 ms for reads and 721 ms for writes, while the host withheld 139 s of CPU time.
 
 ## Removed rules
 
 `tools/remove_rules.py` has 8 removals for copies, and each fails a directed scenario with a stale read: the mark's `witness_epoch`, the announcement in the gateway's
 window, a gap in the home's feed, the home's removal of a cursor, a delayed mark, the mark's tag, the cursors before a validation, and the staged check of a commit.
 The witness's scenarios run with copies too, and fail without the confirmation of the voters, the seal check or the majority of feeds. C7 has a unit test. Three of four
-random seeds use copies in memory. Copies on disk have only directed scenarios, because the random runs have no fast directories.
+random seeds use copies, and those with fast directories keep them on disk.
 
 ## Open
 
