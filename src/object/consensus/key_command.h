@@ -21,6 +21,10 @@ class KeyCommand {
   virtual Task<Result<bool>> is_satisfied(Proposer& /*proposer*/) { co_return false; }
   // Called after check_precondition.
   virtual ArrivalOrder::OrderedEffect get_effect() const { return {}; }
+  // Returns whether it appends the link of a versioned name.
+  virtual bool refreshes_head() const { return false; }
+  // Otherwise it preempts a running ballot at once.
+  virtual bool waits_for_running_ballot() const { return true; }
 };
 
 // A command that appends its staged write, `proposer.record`, to the value.

@@ -56,9 +56,12 @@ EntryProgress KeyPaxos::find_progress() const {
   const Tag& tag = write->version->tag;
   if (latest_ && latest_->version->tag >= tag && write->id != missing_version_)
     return EntryProgress::kCovered;
+  // A conditional removal of the null version also has the content tag of its base, without its
+  // blobs.
+  const bool is_removal = write->key.kind == KeyKind::kVersion && write->version->is_tombstone;
   // The write was to cancel one that has become visible after all.
   if (const WriteRecord* object = find_object();
-      object != nullptr && has_same_content(object->version->tag, tag) &&
+      object != nullptr && !is_removal && has_same_content(object->version->tag, tag) &&
       object->blobs != write->blobs && write->version->kind != WriteKind::kReencoding) {
     return EntryProgress::kVoid;
   }

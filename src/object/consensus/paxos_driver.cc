@@ -3,6 +3,8 @@
 #include "common/rare_path.h"
 #include "object/consensus/ballot_pacer.h"
 #include "object/consensus/write_recovery.h"
+#include "object/versioning/head_refresh.h"
+#include "object/versioning/null_removal_order.h"
 #include "record/upload_tombstone.h"
 
 namespace dodeca {
@@ -52,7 +54,8 @@ class PaxosDriver {
  private:
   // Returns nothing unless the `ballot` of another proposer seems to be running.
   std::optional<Duration> find_max_delay(const Tag& ballot, TimePoint read_time) {
-    if (paxos_.has_ballot_ended(ballot) || ballot == registers_.get_own_ballot())
+    if (!command_.waits_for_running_ballot() || paxos_.has_ballot_ended(ballot) ||
+        ballot == registers_.get_own_ballot())
       return std::nullopt;
     const TimePoint now = runtime_.get_time();
     // A proposer with an entry must read again before its id leaves Acceptance::recent_ids. A
@@ -105,6 +108,11 @@ class PaxosDriver {
   Task<Result<bool>> propose_extended_value() {
     Status status = paxos_.check_write_not_void(proposer_.record.id);
     const bool is_void = !status;
+    if (status && proposer_.arrival_order != nullptr && !command_.refreshes_head()) {
+      const Result<bool> is_head_current = co_await order_with_null_removal(proposer_);
+      DODECA_CO_RETURN_IF_ERROR(is_head_current);
+      if (!*is_head_current) co_return co_await finish_null_removal();
+    }
     if (status) {
       const Result<int> predecessor_count = co_await check_command();
       if (predecessor_count.value_or(0) > 0)
@@ -117,6 +125,15 @@ class PaxosDriver {
     if (is_void || is_rejection(status.error()))
       std::ignore = co_await registers_.write_acceptance(paxos_.get_acceptance());
     co_return Failure(status.error());
+  }
+
+  Task<Result<bool>> finish_null_removal() {
+    count_rare_path("conditional write finishes the removal of the null version");
+    const Result<bool> is_decided =
+        co_await propose_present_value(/*is_pending=*/false, std::nullopt);
+    if (is_decided != false) co_return is_decided;
+    DODECA_CO_RETURN_IF_ERROR(co_await refresh_head(proposer_.connection, proposer_.record.key));
+    co_return false;
   }
 
   // The value may be on few owners, so nothing follows from it until it is chosen.

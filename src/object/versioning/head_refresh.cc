@@ -6,6 +6,7 @@
 #include "object/list/listing.h"
 #include "object/read/quorum_read.h"
 #include "object/rounds/write_back_round.h"
+#include "object/versioning/null_removal_order.h"
 #include "object/versioning/version_label.h"
 #include "object/write/ordered_write.h"
 #include "record/version_date.h"
@@ -24,11 +25,8 @@ bool has_same_id(const OptionalRecord& first, const OptionalRecord& second) {
 
 // What a head must show.
 struct HistoryState {
-  // Returns whether the conditional successors of `head` would precede the null version's removal.
   bool precedes_removal(const OptionalRecord& head) const {
-    const Tag tag = head ? head->version->tag : Tag();
-    return head && null_removal && tag.epoch == null_removal->epoch &&
-           tag.counter == null_removal->counter && tag.write_id < null_removal->write_id;
+    return head && null_removal && precedes_null_removal(head->version->tag, *null_removal);
   }
 
   OptionalRecord latest;            // The version with the highest position.
@@ -135,6 +133,8 @@ class LinkCommand final : public WriteCommand {
  public:
   LinkCommand(HistoryReader& history, HistoryState state)
       : history_(history), state_(std::move(state)) {}
+
+  bool refreshes_head() const override { return true; }
 
   Task<Status> check_precondition(Proposer& proposer) override {
     if (!is_head_current(proposer.paxos.get_latest_record(), state_)) co_return Status{};

@@ -70,8 +70,8 @@ class RemovalCommand final : public VersionCommand {
   Task<Status> extend_value(Proposer& proposer) override {
     Version removal = derive_replacing_version(proposer.paxos, proposer.record);
     removal.attributes.superseded_date = {};  // Owners merge only those of heads.
-    // Until the head shows the removal, conditional writes can replace the null version. They all
-    // precede it, unless it has a condition, which may not hold for them.
+    // The removal supersedes any conditional write on its base, unless it has a condition, which
+    // may not hold for that write. order_with_null_removal keeps such a write from being chosen.
     if (*proposer.record.key.version_id == kNullVersionId && condition_) {
       const Tag& base = proposer.paxos.get_latest_record()->version->tag;
       assign_derived_tag(removal, WriteKind::kCopy, base,

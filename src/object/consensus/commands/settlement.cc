@@ -7,8 +7,10 @@ namespace {
 
 class SettlementCommand final : public KeyCommand {
  public:
-  explicit SettlementCommand(WriteFilter is_selected) : is_selected_(std::move(is_selected)) {}
+  SettlementCommand(WriteFilter is_selected, bool waits_for_running_ballot)
+      : is_selected_(std::move(is_selected)), waits_for_running_ballot_(waits_for_running_ballot) {}
 
+  bool waits_for_running_ballot() const override { return waits_for_running_ballot_; }
   Task<Status> check_precondition(Proposer& /*proposer*/) override { co_return Status{}; }
   Task<Status> extend_value(Proposer& /*proposer*/) override { co_return Status{}; }
 
@@ -29,14 +31,16 @@ class SettlementCommand final : public KeyCommand {
 
  private:
   WriteFilter is_selected_;
+  bool waits_for_running_ballot_;
 };
 
 }  // namespace
 
-Task<Status> settle_key(ReadContext& context, ObjectKey key, WriteFilter is_selected) {
+Task<Status> settle_key(ReadContext& context, ObjectKey key, WriteFilter is_selected,
+                        bool waits_for_running_ballot) {
   Proposer proposer(context);
   DODECA_CO_RETURN_IF_ERROR(co_await proposer.begin_without_write(std::move(key)));
-  SettlementCommand command(std::move(is_selected));
+  SettlementCommand command(std::move(is_selected), waits_for_running_ballot);
   co_return co_await run_key_command(proposer, command);
 }
 
