@@ -37,7 +37,7 @@ The model was not changed, so these variants are argued, and checked only by the
 | The event loop waited for an index row of the null version | `load_history` |
 
 The first fix was wrong for a removal with a condition, as lifecycle uses: it would have deleted a conditional successor that the condition had never seen. Reading found that, and no test.
-Such a removal is now a revision of its version, so both it and a concurrent conditional write can succeed, and the write stays.
+Such a removal is now a revision of its version, so both it and a concurrent conditional write could succeed. [L44](bug-L44-removal-of-the-null-version.md) ended that.
 
 The random runs are weak on the narrow races. Each of these rules was turned off in turn, for 7 to 12 minutes of seeds on one core:
 
@@ -103,11 +103,11 @@ conditional deletions. With `lifecycle_day_length` at 10 s, 117 pass, and the th
 ## Open
 
 - Each rule above whose absence no test detects needs a scripted scenario, and the model needs the built variants.
-- A delayed removal of the null version is not ordered by arrival with a later write to a suspended bucket.
-- If an owner pulls the record of a removed version from one that has missed the link, and the pull ends before the removal, it shows that version until its next pull.
-- Under contention on one name, about 90 of 3,800 tag changes and removals got the 503 of a delayed write, with no fault.
+- If an owner pulls the record of a removed version from one that has missed the link, and the pull ends before the removal, it shows that version until its next pull ([L46](bug-L46-pull-restores-a-removed-version.md)).
+- Under contention on one name, about 90 of 3,800 tag changes and removals got the 503 of a delayed write, with no fault ([G23](bug-G23-contended-version-change-is-refused.md)).
 - With two clients that keep changing the tags and the ACL of a name, a PUT and the removal of that version take 0.7 s together, against 54 ms alone.
 - A 404 lacks the delete marker's headers if that marker is removed during the request: the gateway reads it separately.
 - Removals need Paxos, so a full cluster can refuse them as it does conditional deletions (H1). That is untested.
+- The stack checker needs over 16 GB for seed 165 of `KeepsVersions`, which is outside the default range: one name has 14 failed writes. That history is linearizable by inspection.
 - The simulation has no multipart uploads, retention dates or lifecycle under faults in the versioned bucket.
 - Versioned buckets are not re-encoded into long runs. `dodeca object locate` takes no version id. Parts keep no checksums for GetObjectAttributes.

@@ -2,6 +2,7 @@
 
 #include "record/tag_revision.h"
 #include "simulated_store.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -104,6 +105,20 @@ TEST_F(VersionHistoryTest, RemovalOutlastsTheHeadOfItsVersion) {
   ASSERT_TRUE(run_task(store->collect_records(kShard, 5)));
   EXPECT_EQ(find_highest_id(removal.key), std::nullopt);
   EXPECT_EQ(get_write_count(), 1);
+}
+
+// The checkpoint precedes the second write, so an owner that has missed it still offers the first.
+TEST_F(VersionHistoryTest, PulledHeadDoesNotRestoreARemovedVersion) {
+  const WriteRecord version = make_version(1);
+  const WriteRecord removal = make_removal(2, version);
+  ASSERT_TRUE(put_write(version));
+  ASSERT_TRUE(put_write(removal));
+  WriteRecord successor = make_version(3);
+  successor.begin_epoch = 5;
+  ASSERT_TRUE(put_write(successor));
+  ASSERT_TRUE(run_task(store->collect_records(kShard, 5)));
+  ASSERT_TRUE(put_write(version));
+  EXPECT_KNOWN_BUG("L46", find_highest_id(removal.key) != version.id);
 }
 
 }  // namespace

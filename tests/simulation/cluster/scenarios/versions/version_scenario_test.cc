@@ -4,6 +4,8 @@
 #include "object/bucket_change.h"
 #include "object/versioning/version_listing.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
+#include "simulation/cluster/harness/test_requester.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -19,6 +21,19 @@ Task<Result<VersionId>> write_version(ObjectClient& client, ObjectKey key, WallT
 
 Task<> store_result(Task<Result<VersionId>> task, std::optional<Result<VersionId>>& result) {
   result = co_await std::move(task);
+}
+
+Task<> revise_label(Machine& gateway, ObjectKey key, std::string label,
+                    std::vector<Status>& statuses) {
+  TestRequester requester(gateway.process->get_time());
+  VersionClient client(*gateway.connection, *gateway.client);
+  const auto update = [&](ObjectAttributes& attributes) {
+    attributes.metadata["label"] = label;
+    return true;
+  };
+  const Status status =
+      co_await client.revise_version(std::move(key), update, {.requester = &requester});
+  statuses.push_back(status);
 }
 
 class VersionScenarioTest : public testing::Test {
@@ -121,6 +136,23 @@ TEST_F(VersionScenarioTest, PausedWriteIsTheLatestAfterTheRemovalOfALaterOne) {
     ASSERT_TRUE(get_version_id(*head.version->extension) == expected_id)
         << "delay_us=" << delay / 1us;
   }
+}
+
+TEST_F(VersionScenarioTest, RefusesNoChangeOfAVersionBesideWritesOfOthers) {
+  constexpr std::size_t kChangeCount = 48;
+  enable_versioning();
+  Machine& gateway = *cluster_.get_gateways()[0];
+  const ObjectKey key = make_version_key(key_, put_version(gateway));
+  std::vector<Status> statuses;
+  for (std::size_t index = 0; index < kChangeCount; ++index)
+    gateway.process->spawn(revise_label(gateway, key, std::to_string(index), statuses));
+  const TimePoint deadline = gateway.process->get_time() + 60s;
+  while (statuses.size() < kChangeCount && gateway.process->get_time() < deadline)
+    put_version(machine_);
+  ASSERT_EQ(statuses.size(), kChangeCount);
+  EXPECT_KNOWN_BUG("G23", std::ranges::none_of(statuses, [](const Status& status) {
+                     return has_error_code(status, ErrorCode::kSuperseded);
+                   }));
 }
 
 TEST_F(VersionScenarioTest, LongHistoryAddsNoEvents) {
