@@ -39,6 +39,8 @@ The model was not changed, so these variants are argued, and checked only by the
 The first fix was wrong for a removal with a condition, as lifecycle uses: it would have deleted a conditional successor that the condition had never seen. Reading found that, and no test.
 Such a removal is now a revision of its version, so both it and a concurrent conditional write could succeed. [L44](bug-L44-removal-of-the-null-version.md) ended that.
 
+A depth-first search needed over 16 GB for seed 165, in which one name has 14 failed writes. It now admits one more failed operation per iteration.
+
 The random runs are weak on the narrow races. Each of these rules was turned off in turn, for 7 to 12 minutes of seeds on one core:
 
 | Without | Detected |
@@ -108,6 +110,5 @@ conditional deletions. With `lifecycle_day_length` at 10 s, 117 pass, and the th
 - With two clients that keep changing the tags and the ACL of a name, a PUT and the removal of that version take 0.7 s together, against 54 ms alone.
 - A 404 lacks the delete marker's headers if that marker is removed during the request: the gateway reads it separately.
 - Removals need Paxos, so a full cluster can refuse them as it does conditional deletions (H1). That is untested.
-- The stack checker needs over 16 GB for seed 165 of `KeepsVersions`, which is outside the default range: one name has 14 failed writes. That history is linearizable by inspection.
 - The simulation has no multipart uploads, retention dates or lifecycle under faults in the versioned bucket.
 - Versioned buckets are not re-encoded into long runs. `dodeca object locate` takes no version id. Parts keep no checksums for GetObjectAttributes.

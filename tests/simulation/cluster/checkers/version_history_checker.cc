@@ -59,8 +59,9 @@ class StackSearch {
  public:
   explicit StackSearch(std::span<const VersionAccess> history) : history_(history) {}
 
-  // `applied` has a bit for each access that precedes `stack`.
-  bool find_order(std::uint64_t applied, const Stack& stack) {
+  // `applied` has a bit for each access that precedes `stack`. At most `max_failed_count` further
+  // failed accesses take effect.
+  bool find_order(std::uint64_t applied, const Stack& stack, int max_failed_count) {
     std::uint64_t first_end_time = kNeverCompleted;
     for (std::size_t index = 0; index < history_.size(); ++index) {
       if ((applied >> index & 1) == 0)
@@ -70,6 +71,7 @@ class StackSearch {
     if (!visited_.emplace(applied, stack).second) return false;
     // The completed accesses come first, because most failed ones have no effect.
     for (const bool is_failed : {false, true}) {
+      if (is_failed && max_failed_count == 0) break;
       for (std::size_t index = 0; index < history_.size(); ++index) {
         const VersionAccess& access = history_[index];
         if ((applied >> index & 1) != 0 || access.start_time > first_end_time ||
@@ -82,7 +84,8 @@ class StackSearch {
             continue;
           Stack next = stack;
           if (apply_access(access, mode, next) &&
-              find_order(applied | std::uint64_t{1} << index, next))
+              find_order(applied | std::uint64_t{1} << index, next,
+                         max_failed_count - (is_failed ? 1 : 0)))
             return true;
         }
       }
@@ -106,7 +109,12 @@ bool may_remove_version(const VersionAccess& other, const VersionAccess& write) 
 
 bool is_stack_linearizable(std::span<const VersionAccess> history) {
   DODECA_CHECK(history.size() <= 64);
-  return StackSearch(history).find_order(0, {});
+  // Iterative deepening: otherwise each wrong choice costs every order of the failed accesses.
+  const auto failed_count = std::ranges::count(history, kNeverCompleted, &VersionAccess::end_time);
+  for (int max_failed_count = 0; max_failed_count <= failed_count; ++max_failed_count) {
+    if (StackSearch(history).find_order(0, {}, max_failed_count)) return true;
+  }
+  return false;
 }
 
 std::optional<std::string> find_listing_violation(std::span<const VersionAccess> history,
