@@ -22,3 +22,7 @@ Model-made reviews of the code noted both. Neither was reproduced on a real file
 ## Cost
 
 In the first case, the node starts only after space is freed or the machine has rebooted.
+
+The same error ends a start that has no room to restore the write journal. Seed 7098 of `KeepsVersions` at 8b5cf077 reached it: a node released `reserve`, a second fault
+filled that space too, and the node lost power. That is the [documented outcome](../docs/storage-format.md#failures). The simulator now permits this exit only during
+a fault that has filled the disk of a node without `reserve`, and starts the node again when that fault ends.
