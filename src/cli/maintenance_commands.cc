@@ -1,6 +1,7 @@
 #include "cli/lease_request.h"
 #include "cli/machine_selection.h"
 #include "cli/roll/roll_presence.h"
+#include "cluster/decision_timeout.h"
 #include "command/admin_client.h"
 #include "common/units.h"
 #include "map/lease_owner.h"
@@ -175,12 +176,6 @@ void add_decision(Report& report, std::string_view decision, const MaintenanceRe
   for (const std::string& warning : response.warnings) report.add_line("Warning: {}", warning);
 }
 
-// Leaves time for the leader's decision to arrive before the deadline of the call.
-Duration get_decision_timeout(const AdminClient& client) {
-  const Duration remaining = client.get_remaining_duration();
-  return remaining - std::min<Duration>(remaining / 4, 2s);
-}
-
 // Adds the nodes of `hosts` that have returned from out to `selector`. Returns whether any has.
 Result<bool> add_returned_nodes(AdminClient& client, const HostSet& hosts, NodeSelector& selector) {
   if (hosts.empty()) return false;
@@ -202,7 +197,8 @@ Result<Report> run_check(AdminClient& client, const Arguments& arguments) {
   CheckMaintenanceRequest request{
       *selector, arguments.get_duration("duration"), arguments.get_count("min-pieces"),
       get_lease_owner(client.get_origin().actor, arguments.get_text("reason"))};
-  const TimePoint retry_deadline = client.get_runtime().get_time() + get_decision_timeout(client);
+  const TimePoint retry_deadline =
+      client.get_runtime().get_time() + get_decision_timeout(client.get_remaining_duration());
   Result<MaintenanceResponse> response = client.call_leader(request);
   while (response && arguments.is_specified("wait")) {
     if (response->refusal) {
@@ -229,13 +225,14 @@ Result<MaintenanceResponse> send_lease_request(AdminClient& client, const Argume
                                                const NodeSelector& selector) {
   // Finds the leader first, so that the search does not count as the leader's time to decide.
   DODECA_RETURN_IF_ERROR(client.call_leader(GetEpochRequest{}));
-  const RequestMaintenanceRequest request{.selector = selector,
-                                          .duration = arguments.get_duration("duration"),
-                                          .reason = arguments.get_text("reason"),
-                                          .should_wait = arguments.is_specified("wait"),
-                                          .timeout = get_decision_timeout(client),
-                                          .origin = client.get_origin(),
-                                          .min_piece_count = arguments.get_count("min-pieces")};
+  const RequestMaintenanceRequest request{
+      .selector = selector,
+      .duration = arguments.get_duration("duration"),
+      .reason = arguments.get_text("reason"),
+      .should_wait = arguments.is_specified("wait"),
+      .timeout = get_decision_timeout(client.get_remaining_duration()),
+      .origin = client.get_origin(),
+      .min_piece_count = arguments.get_count("min-pieces")};
   Result<MaintenanceResponse> response =
       client.run_task(request_leases(client.get_connection(), request, client.get_deadline()));
   if (!response && (response.error().code == ErrorCode::kTimeout ||

@@ -1,8 +1,10 @@
 // Links between gateways and nodes fail, while the nodes reach their peers and the monitors.
 
+#include "cluster/decision_timeout.h"
 #include "cluster/node_watcher.h"
 #include "map/availability.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -159,6 +161,65 @@ TEST(UnreachableNodeTest, NewLeaderWaitsForTheGateways) {
   ASSERT_TRUE(cluster.wait_until([&] { return response.has_value(); }, 30s));
   expect_refusal_for_r12(response->value(), "gw1, gw2");
   EXPECT_FALSE(cluster.has_had_barrier());
+}
+
+Task<> send_renewals(ClusterConnection& connection, RenewMaintenanceRequest request) {
+  Runtime& runtime = connection.get_runtime();
+  while (true) {
+    co_await runtime.sleep_for(kRenewalInterval);
+    std::ignore = co_await connection.call_leader(request, runtime.get_time() + 1s);
+  }
+}
+
+// Like `maintenance request --rack r08 --timeout 5s`.
+Task<> request_with_short_timeout(ClusterConnection& connection,
+                                  std::optional<Result<MaintenanceResponse>>& response) {
+  constexpr Duration kTimeout = 5s;
+  Runtime& runtime = connection.get_runtime();
+  const TimePoint start_time = runtime.get_time();
+  const auto update_timeout = [&](RequestMaintenanceRequest& attempt) {
+    attempt.timeout = start_time + get_decision_timeout(kTimeout) - runtime.get_time();
+  };
+  RequestMaintenanceRequest request{.selector = {.racks = {"r08"}}, .duration = 1h};
+  request.renewal_id = 1;
+  TaskScope renewals;
+  renewals.spawn(send_renewals(connection, {request.renewal_id}));
+  response = co_await connection.call_leader(request, start_time + kTimeout, update_timeout);
+}
+
+// Kills the leader as the request starts. After `partition_delay`, if that is set, one node and one
+// gateway are cut off. Returns the code of the refusal, or the empty string after a grant.
+std::string request_during_election(std::uint64_t seed, std::optional<Duration> partition_delay) {
+  GatewayLinkCluster cluster({}, seed);
+  std::optional<Result<MaintenanceResponse>> response;
+  Machine& requester = cluster.get_operator();
+  cluster.crash_machine(cluster.get_leader(), CrashMode::kKill);
+  requester.process->spawn(request_with_short_timeout(*requester.connection, response));
+  if (partition_delay) {
+    cluster.simulator.run_for(*partition_delay);
+    cluster.add_partition({{cluster.list_nodes({"r07"}).front(), &cluster.get_gateway(0)}});
+  }
+  if (!cluster.wait_until([&] { return response.has_value(); }, 10s)) return "no response";
+  if (!*response) return response->error().message;
+  return response->value().refusal.value_or(Refusal{}).code;
+}
+
+TEST(LeaseDuringElectionTest, SafeRequestIsGrantedWithin5Seconds) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    EXPECT_EQ(request_during_election(seed, std::nullopt), "") << "seed=" << seed;
+  }
+}
+
+// The delay is that of the audit's record. The outcome depends on the node's last heartbeat.
+TEST(LeaseDuringElectionTest, SafeRequestIsGrantedWithin5SecondsDespiteANodeFailure) {
+  int refusal_count = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    const std::string code = request_during_election(seed, 1670ms);
+    EXPECT_THAT(code, testing::AnyOf("", "BARRIER_TIMEOUT")) << "seed=" << seed;
+    refusal_count += !code.empty();
+  }
+  RecordProperty("refusal_count", refusal_count);
+  EXPECT_KNOWN_BUG("M38", refusal_count == 0);
 }
 
 TEST(UnreachableNodeTest, CutDuringTheBarrierWithdrawsTheLease) {
