@@ -7,5 +7,6 @@ An owner that has missed the later head still offers both the record and its rem
 The next complete pull from that source repairs it, unless the source has dropped both records by then. A read that finds the version can also write it back to other owners.
 
 **Not fixed.** Either the puller stores the source's highest record of the version key first, or a removal stays until the head that replaced its version is older than the horizon.
+For the first, `RecordPuller` already defers the records that close an upload. It could defer the versioned records from before the horizon too, and store them before those.
 
 **Test.** `VersionHistoryTest.PulledHeadDoesNotRestoreARemovedVersion` is the expected failure. A fix in the puller must replace it by a scenario of the cluster simulation.

@@ -29,6 +29,7 @@ Both outcomes are stated plainly, and each has a test. The former expected failu
 | 204ad8eb: the checks of fences | An owner that stops counting still needs a fence. The map checker exempts only the end of a granted lease, and a barrier with unchanged owners |
 | 84299895, 8f4f2576: requests that got 501 | They are implemented, and other requests have their rows. The row of `?lifecycle` was forgotten and failed; 3577c48a corrects it |
 | eb7bb71e: no write of over 1 s at a fixed rate | The old assertion was a precondition, and the new one is a limit |
+| A node may refuse to start after a second fault has filled the space of its reserve | That is the documented outcome. Only that message is permitted, and the node must start once the space is back |
 | The garbage checker accepts version keys and an unfinished removal | Without versioning, it is as strict |
 | `blob_links.pml`, the refused record fields, the poll intervals, the gateway's threads | The old model described a design that was not built. The others follow the new code |
 
@@ -43,6 +44,7 @@ Both outcomes are stated plainly, and each has a test. The former expected failu
 | 2259e97c, c6dac89c | The packaged HAProxy now uses the PROXY protocol. A policy's deletion replaces a revocation as the wait, and more is asserted |
 | The random runs draw layouts and read copies | No seed is dropped, but only about a quarter now run without copies |
 | The audit | It only gains a workload and checks |
+| The stack checker's iterative deepening | It accepts only an order that it has found, and its last iteration is the former search |
 
 ## Benchmarks
 
