@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(dodeca VERSION 0.4.0 LANGUAGES CXX)
+project(dodeca VERSION 0.5.0 LANGUAGES CXX)
 
 if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
   message(FATAL_ERROR "Dodeca requires clang: g++ 12 miscompiles temporaries in co_await expressions")

@@ -12,7 +12,8 @@ inline constexpr FeatureVersion kFeatureVersion1 = 1;  // Release 0.1.
 inline constexpr FeatureVersion kFeatureVersion2 = 2;  // Release 0.2.
 inline constexpr FeatureVersion kFeatureVersion3 = 3;  // Release 0.3.
 inline constexpr FeatureVersion kFeatureVersion4 = 4;  // Release 0.4.
-inline constexpr FeatureVersion kLatestFeatureVersion = kFeatureVersion4;
+inline constexpr FeatureVersion kFeatureVersion5 = 5;  // Release 0.5.
+inline constexpr FeatureVersion kLatestFeatureVersion = kFeatureVersion5;
 // No request is served under a map of a lower version. Stored data of every version is readable.
 inline constexpr FeatureVersion kMinServedFeatureVersion = kFeatureVersion3;
 
