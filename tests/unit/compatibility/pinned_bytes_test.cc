@@ -8,6 +8,7 @@
 #include <boost/container/small_vector.hpp>
 #include <fstream>
 
+#include "bucket/lifecycle.h"
 #include "cluster/client_traffic.h"
 #include "map/map_delta.h"
 #include "monitor/monitor_identity.h"
@@ -15,19 +16,28 @@
 #include "monitor/state/commands.h"
 #include "monitor/state_comparison.h"
 #include "monitor/status/cluster_overview.h"
+#include "node/copies/copy_log.h"
 #include "protocol/admin_protocol.h"
 #include "protocol/attempt_protocol.h"
+#include "protocol/bucket_protocol.h"
 #include "protocol/cluster_event.h"
+#include "protocol/copy_protocol.h"
+#include "protocol/decode_protocol.h"
 #include "protocol/health_protocol.h"
+#include "protocol/identity_protocol.h"
 #include "protocol/limits.h"
 #include "protocol/list_protocol.h"
 #include "protocol/method_id.h"
 #include "protocol/monitor_protocol.h"
 #include "protocol/multipart_protocol.h"
 #include "protocol/node_protocol.h"
+#include "protocol/reachability_protocol.h"
 #include "protocol/reconciliation_protocol.h"
 #include "protocol/recovery_protocol.h"
+#include "protocol/tail_protocol.h"
+#include "protocol/time_protocol.h"
 #include "protocol/upgrade_protocol.h"
+#include "protocol/usage_protocol.h"
 #include "protocol/witness_protocol.h"
 #include "raft/message.h"
 #include "raft/persistent_state.h"
@@ -51,7 +61,7 @@ using namespace serialization;
 
 constexpr int kNew = -1;  // Instead of a version's member count, for a type of a later version.
 
-// The member counts of a type in each version before the latest, from version 1.
+// The member counts of a type in each version before the latest released one, from version 1.
 struct MemberCounts {
   bool exists_in(FeatureVersion version) const {
     return version > counts.size() || counts.at(version - 1) != kNew;
@@ -61,17 +71,17 @@ struct MemberCounts {
     return version > counts.size() ? latest_count : counts.at(version - 1);
   }
 
-  std::array<int, 2> counts;
+  std::array<int, 3> counts;
 };
 
 template <class T>
 struct PinnedStruct;
 
-#define PIN_STRUCT(Type, version1_count, version2_count, ...)                              \
-  template <>                                                                              \
-  struct PinnedStruct<Type> {                                                              \
-    static constexpr MemberCounts kCounts{{version1_count, version2_count}};               \
-    static auto tie_fields([[maybe_unused]] Type& value) { return std::tie(__VA_ARGS__); } \
+#define PIN_STRUCT(Type, version1_count, version2_count, version3_count, ...)                \
+  template <>                                                                                \
+  struct PinnedStruct<Type> {                                                                \
+    static constexpr MemberCounts kCounts{{version1_count, version2_count, version3_count}}; \
+    static auto tie_fields([[maybe_unused]] Type& value) { return std::tie(__VA_ARGS__); }   \
   };
 #define PIN_ENUM(...)
 #define PIN_VARIANT(...)
@@ -109,6 +119,8 @@ struct SampleGenerator {
       fill_value(value.second);
     } else if constexpr (kIsInstance<T, std::optional>) {
       fill_value(value.emplace());
+    } else if constexpr (kIsInstance<T, Boxed>) {
+      fill_value(value.modify_value());
     } else if constexpr (kIsInstance<T, std::variant>) {
       fill_value(value.template emplace<0>());
     } else {
@@ -174,19 +186,20 @@ class PinnedBytesTest : public testing::TestWithParam<FeatureVersion> {
 
 TEST_P(PinnedBytesTest, EveryTypeKeepsItsEncoding) {
 #define PIN_STRUCT(Type, ...) check_struct<Type>(#Type);
-#define PIN_ENUM(Type, version1_count, version2_count, ...)                        \
-  {                                                                                \
-    using enum Type;                                                               \
-    check_numbers<Type>(#Type, {{version1_count, version2_count}}, {__VA_ARGS__}); \
+#define PIN_ENUM(Type, version1_count, version2_count, version3_count, ...)                        \
+  {                                                                                                \
+    using enum Type;                                                                               \
+    check_numbers<Type>(#Type, {{version1_count, version2_count, version3_count}}, {__VA_ARGS__}); \
   }
-#define PIN_VARIANT(Type, version1_count, version2_count, ...) \
-  check_numbers(#Type, {{version1_count, version2_count}},     \
+#define PIN_VARIANT(Type, version1_count, version2_count, version3_count, ...) \
+  check_numbers(#Type, {{version1_count, version2_count, version3_count}},     \
                 list_variant_indexes<Type, __VA_ARGS__>());
 #include "pinned_types.inc"
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, PinnedBytesTest,
-                         testing::Values(kFeatureVersion1, kFeatureVersion2, kFeatureVersion3));
+                         testing::Values(kFeatureVersion1, kFeatureVersion2, kFeatureVersion3,
+                                         kFeatureVersion4));
 
 }  // namespace
 }  // namespace dodeca

@@ -162,7 +162,8 @@ TEST_P(PinnedLogTest, DISABLED_RecordLogs) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, PinnedLogTest,
-                         testing::Values(kFeatureVersion1, kFeatureVersion2, kFeatureVersion3));
+                         testing::Values(kFeatureVersion1, kFeatureVersion2, kFeatureVersion3,
+                                         kFeatureVersion4));
 
 }  // namespace
 }  // namespace dodeca
