@@ -3,7 +3,7 @@
 dodeca:
   vars:
     ansible_user: root
-    dodeca_package: ~/dodeca_0.4.0_amd64.deb
+    dodeca_package: ~/dodeca_0.5.0_amd64.deb
     # A machine whose rack is not in this list is refused, as a typing error.
     dodeca_racks: [r01, r02, r03]
     dodeca_luks_key_file: /etc/dodeca/disks.key

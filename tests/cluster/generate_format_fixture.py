@@ -6,6 +6,7 @@ and expected.json, which describes what was stored. docs/storage-format.md says 
 
 import argparse
 import contextlib
+import copy
 import hashlib
 import json
 import os
@@ -22,8 +23,10 @@ from harness.cluster import REPOSITORY_ROOT, JsonObject, run_dodeca, wait_until
 from support.objects import KIB, MIB
 from support.observed_cluster import ObservedCluster
 from support.s3_client import BotoClient, HttpClient, create_boto_client
+from support.users import create_user, make_policy
+from support.versions import set_versioning
 
-UP_ARGUMENTS = ("--monitors=3", "--groups=4", "--node-capacity=128MiB", "--no-gateway-cache")
+UP_ARGUMENTS = ("--monitors=3", "--groups=4", "--node-capacity=256MiB", "--no-gateway-cache")
 # More than the monitors' entries per Raft snapshot.
 SETTING_CHANGE_COUNT = 300
 UPLOAD_TIMEOUT_DAYS = 365  # The maximum of abandoned_upload_timeout.
@@ -52,11 +55,30 @@ def make_body(seed: str, size: int) -> bytes:
 class BucketWriter:
     """Creates a bucket and records its expected content. A deleted key has the entry None."""
 
-    def __init__(self, client: BotoClient, name: str) -> None:
+    def __init__(self, client: BotoClient, name: str, **options: Any) -> None:
         self.client = client
         self.name = name
         self.objects: dict[str, Optional[JsonObject]] = {}
-        client.create_bucket(Bucket=name)
+        self.versions: list[JsonObject] = []
+        client.create_bucket(Bucket=name, **options)
+
+    def record_version(self, key: str) -> JsonObject:
+        """Records the latest write of `key`, and returns the parameters that name its version."""
+        page = self.client.list_object_versions(Bucket=self.name, Prefix=key, MaxKeys=1)
+        [entry] = page.get("Versions", []) + page.get("DeleteMarkers", [])
+        self.versions.append({"key": key, "id": entry["VersionId"], "object": self.objects[key]})
+        return {"Bucket": self.name, "Key": key, "VersionId": entry["VersionId"]}
+
+    def remove_version(self, parameters: JsonObject) -> None:
+        self.client.delete_object(**parameters)
+        key = parameters["Key"]
+        self.versions = [entry for entry in self.versions if entry["id"] != parameters["VersionId"]]
+        self.objects[key] = [entry for entry in self.versions if entry["key"] == key][-1]["object"]
+
+    def copy_object(self, key: str, source: "BucketWriter", source_key: str) -> None:
+        copy_source = f"{source.name}/{source_key}"
+        self.client.copy_object(Bucket=self.name, Key=key, CopySource=copy_source)
+        self.objects[key] = copy.deepcopy(source.objects[source_key])
 
     def record_object(self, key: str, body: bytes, etag: str, headers: JsonObject) -> None:
         headers = {"ETag": etag, "ContentLength": len(body), **headers}
@@ -145,6 +167,87 @@ def write_conditional_objects(cluster: ObservedCluster, bucket: BucketWriter, pr
     bucket.delete_object(f"{prefix}/removed")
 
 
+def write_versions(bucket: BucketWriter, prefix: str) -> None:
+    """Leaves noncurrent, revised and multipart versions, a delete marker and two removals."""
+    key = f"{prefix}/history"
+    parameters = []
+    for size in (KIB, 2 * KIB, 20 * KIB):
+        bucket.put_object(key, size)
+        bucket.tag_object(key)
+        parameters.append(bucket.record_version(key))
+    bucket.delete_object(key)
+    bucket.record_version(key)
+    bucket.put_multipart_object(key, 30 * KIB)
+    bucket.record_version(key)
+    bucket.put_object(key, 3 * KIB)
+    bucket.remove_version(bucket.record_version(key))
+    bucket.remove_version(parameters[1])
+    bucket.put_object(f"{prefix}/marked", KIB)
+    bucket.record_version(f"{prefix}/marked")
+    bucket.delete_object(f"{prefix}/marked")
+    bucket.record_version(f"{prefix}/marked")
+
+
+def write_null_versions(bucket: BucketWriter) -> None:
+    bucket.put_object("null-below", KIB)
+    bucket.record_version("null-below")
+    set_versioning(bucket.client, bucket.name, "Enabled")
+    for status, size in (("Enabled", 2 * KIB), ("Suspended", 3 * KIB)):
+        set_versioning(bucket.client, bucket.name, status)
+        bucket.put_object("null-above", size)
+        bucket.record_version("null-above")
+    set_versioning(bucket.client, bucket.name, "Enabled")
+    bucket.put_object("null-below", 4 * KIB)
+    bucket.record_version("null-below")
+
+
+def write_locked_versions(bucket: BucketWriter) -> list[JsonObject]:
+    bucket.put_object("held", KIB, ObjectLockLegalHoldStatus="ON")
+    held_version = bucket.record_version("held")
+    bucket.put_object("retained", KIB)
+    retention = {"Mode": "COMPLIANCE", "RetainUntilDate": "2100-01-01T00:00:00Z"}
+    bucket.client.put_object_retention(Bucket=bucket.name, Key="retained", Retention=retention)
+    return [held_version, bucket.record_version("retained")]
+
+
+def write_objects_with_tails(
+    cluster: ObservedCluster, bucket: BucketWriter, versioned: BucketWriter
+) -> None:
+    bucket.put_object("tails/source", 32 * MIB)
+    for destination in (bucket, versioned):
+        destination.copy_object("tails/linked", bucket, "tails/source")
+    versioned.record_version("tails/linked")
+    bucket.delete_object("tails/source")
+    bucket.put_multipart_object("tails/reencoded", *[8 * MIB] * 8)
+    cluster.run_command("config", "set", "reencode_delay", "1s")
+    locate = ("object", "locate", bucket.name, "tails/reencoded")
+    wait_until(lambda: len(cluster.query_json(*locate)["tails"]), "it is re-encoded", 400)
+
+
+def write_access_rules(cluster: ObservedCluster, bucket: BucketWriter) -> JsonObject:
+    client, name = bucket.client, bucket.name
+    policy = make_policy("s3:GetObject", f"arn:aws:s3:::{name}/size/1", Principal="*")
+    client.put_bucket_policy(Bucket=name, Policy=policy)
+    tags = [{"Key": "department", "Value": "film"}]
+    client.put_bucket_tagging(Bucket=name, Tagging={"TagSet": tags})
+    rule: JsonObject = {"ID": "logs", "Filter": {"Prefix": "logs/"}, "Status": "Enabled"}
+    rules = [{**rule, "Expiration": {"Days": 30}}]
+    client.put_bucket_lifecycle_configuration(Bucket=name, LifecycleConfiguration={"Rules": rules})
+    client.put_object_acl(Bucket=name, Key="size/0", ACL="public-read")
+    key = create_user(cluster, "reader", make_policy("s3:Get*", f"arn:aws:s3:::{name}/size/*"))
+    return {
+        "bucket_settings": [
+            ("get_bucket_policy", name, "Policy", policy),
+            ("get_bucket_tagging", name, "TagSet", tags),
+            ("get_bucket_lifecycle_configuration", name, "Rules", rules),
+        ],
+        "anonymous_statuses": {
+            f"/{name}/size/{size}": status for size, status in ((0, 200), (1, 200), (9, 403))
+        },
+        "user_key": {"access_key": key["access_key"], "secret_key": key["secret_key"]},
+    }
+
+
 def add_fast_directory(cluster: ObservedCluster, bucket: BucketWriter, node: str) -> None:
     """Leaves `node` with segments from before the pairing, fast ones and cold ones."""
     config_path = cluster.get_process(node)["config_file"]
@@ -186,6 +289,13 @@ def populate_cluster(cluster: ObservedCluster, backup_path: Path) -> JsonObject:
     client.put_bucket_cors(Bucket=archive.name, CORSConfiguration={"CORSRules": CORS_RULES})
     write_indexed_objects(archive)
     write_conditional_objects(cluster, archive, "indexed")
+    versioned = BucketWriter(client, "versioned")
+    write_null_versions(versioned)
+    write_versions(versioned, "indexed")
+    write_objects_with_tails(cluster, archive, versioned)
+    locked = BucketWriter(client, "locked", ObjectLockEnabledForBucket=True)
+    access = write_access_rules(cluster, archive)
+    access["locked_versions"] = write_locked_versions(locked)
     add_fast_directory(cluster, archive, FAST_NODE)
     upload = archive.start_upload("unfinished", 10 * KIB)
     for number in range(1, SETTING_CHANGE_COUNT + 1):
@@ -201,12 +311,15 @@ def populate_cluster(cluster: ObservedCluster, backup_path: Path) -> JsonObject:
     # Only the Raft log and the map archives have this bucket.
     late = BucketWriter(create_boto_client(cluster.read_description()), "late")
     late.put_object("journaled/new", 20 * KIB)
-    archive.client = late.client
+    archive.client = versioned.client = late.client
+    write_versions(versioned, "journaled")
     change_objects(archive, "journaled")
     write_conditional_objects(cluster, archive, "journaled")
     cluster.verify_full_redundancy()
     expected = {
-        "buckets": {bucket.name: bucket.objects for bucket in (archive, late)},
+        "buckets": {bucket.name: bucket.objects for bucket in (archive, late, locked, versioned)},
+        "versions": {bucket.name: bucket.versions for bucket in (locked, versioned)},
+        "access": access,
         "cors_rules": {archive.name: CORS_RULES},
         "keys": cluster.query_json("key", "list")["keys"],
         "settings": settings,

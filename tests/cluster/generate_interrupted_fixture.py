@@ -44,8 +44,9 @@ def start_transfers(cluster: ObservedCluster, bucket: BucketWriter) -> list[Http
     download.connection.sock.recv(1)
     bucket.delete_object("downloaded")
     initial_size = measure_segment_bytes(cluster, "r01n01")
-    headers = {"Content-Length": str(8 * MIB), "X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD"}
-    upload.start_request("PUT", f"/{bucket.name}/streamed", make_body("streamed", 4 * MIB), headers)
+    headers = {"Content-Length": str(130 * MIB), "X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD"}
+    body = make_body("streamed", 100 * MIB)
+    upload.start_request("PUT", f"/{bucket.name}/streamed", body, headers)
     wait_until(
         lambda: measure_segment_bytes(cluster, "r01n01") > initial_size + 256 * KIB,
         "a node has the streamed blocks",

@@ -16,9 +16,10 @@ from harness.cluster import DODECA_PATH, REPOSITORY_ROOT, JsonObject, run_dodeca
 from support.daemon import run_daemon
 from support.objects import capture_error
 from support.observed_cluster import ObservedCluster
-from support.releases import PREVIOUS_PATH, needs_previous_release, select_binary
+from support.releases import RELEASE_PATHS, needs_previous_release, select_binary
 from support.restarts import restart_processes
-from support.s3_client import BotoClient, create_boto_client
+from support.s3_client import BotoClient, create_boto_client, send_unsigned_request
+from support.versions import list_versions
 
 FIXTURE_DIRECTORY = REPOSITORY_ROOT / "tests" / "fixtures"
 # A daemon that cannot decode a file may log one of these, and recover the content elsewhere.
@@ -28,7 +29,7 @@ FALLBACK_PATTERN = r".*(corrupt|torn|truncated|ignoring|renamed file).*"
 # namespace of `firewall`.
 pytestmark = pytest.mark.usefixtures("firewall")
 MIN_SERVED_VERSION = 3
-VERSIONS = [1, 2, 3]
+VERSIONS = [1, 2, 3, 4]
 
 
 @contextlib.contextmanager
@@ -51,16 +52,49 @@ def extract_fixture(
         run_dodeca("local", "down", f"--dir={cluster.directory}", "--timeout=5s", check=False)
 
 
-def verify_object(client: BotoClient, bucket: str, key: str, expected: JsonObject) -> None:
-    response = client.get_object(Bucket=bucket, Key=key)
+def verify_object(
+    client: BotoClient, bucket: str, key: str, expected: JsonObject, **version: str
+) -> None:
+    location = {"Bucket": bucket, "Key": key, **version}
+    response = client.get_object(**location)
     assert hashlib.sha256(response["Body"].read()).hexdigest() == expected["sha256"], key
     assert {name: response[name] for name in expected["headers"]} == expected["headers"], key
-    assert client.get_object_tagging(Bucket=bucket, Key=key)["TagSet"] == expected["tags"], key
+    assert client.get_object_tagging(**location)["TagSet"] == expected["tags"], key
+
+
+def verify_versions(client: BotoClient, bucket: str, versions: list[JsonObject]) -> None:
+    """`versions` are in the order of their creation."""
+    entries = sorted(reversed(versions), key=lambda version: str(version["key"]))
+    for element, is_marker in (("Versions", False), ("DeleteMarkers", True)):
+        assert list_versions(client, bucket, element=element) == [
+            (entry["key"], entry["id"])
+            for entry in entries
+            if (entry["object"] is None) == is_marker
+        ]
+    for entry in entries:
+        if entry["object"] is not None:
+            verify_object(client, bucket, entry["key"], entry["object"], VersionId=entry["id"])
+
+
+def verify_access_rules(cluster: ObservedCluster, expected: JsonObject) -> None:
+    description = cluster.read_description()
+    client = create_boto_client(description)
+    for operation, bucket, element, value in expected["bucket_settings"]:
+        assert getattr(client, operation)(Bucket=bucket)[element] == value
+    for version in expected["locked_versions"]:
+        assert capture_error(lambda: client.delete_object(**version))[0] == 403
+    for key, status in expected["anonymous_statuses"].items():
+        assert send_unsigned_request(description, "GET", key).status == status
+    user = create_boto_client({**description, **expected["user_key"]})
+    verify_object(user, "archive", "size/9", expected["buckets"]["archive"]["size/9"])
+    assert capture_error(lambda: user.get_object(Bucket="archive", Key="multipart"))[0] == 403
 
 
 def verify_buckets(cluster: ObservedCluster, expected: JsonObject) -> None:
     client = create_boto_client(cluster.read_description())
-    assert [entry["Name"] for entry in client.list_buckets()["Buckets"]] == [*expected["buckets"]]
+    assert [entry["Name"] for entry in client.list_buckets()["Buckets"]] == sorted(
+        expected["buckets"]
+    )
     for bucket, objects in expected["buckets"].items():
         listed_keys = [entry["Key"] for entry in client.list_objects_v2(Bucket=bucket)["Contents"]]
         assert listed_keys == sorted(key for key in objects if objects[key] is not None)
@@ -69,6 +103,8 @@ def verify_buckets(cluster: ObservedCluster, expected: JsonObject) -> None:
                 assert capture_error(lambda: client.get_object(Bucket=bucket, Key=key))[0] == 404
             else:
                 verify_object(client, bucket, key, expected_object)
+    for bucket, versions in expected.get("versions", {}).items():
+        verify_versions(client, bucket, versions)
     for bucket, rules in expected["cors_rules"].items():
         assert client.get_bucket_cors(Bucket=bucket)["CORSRules"] == rules
 
@@ -86,6 +122,8 @@ def complete_and_verify_upload(cluster: ObservedCluster, expected: JsonObject) -
 
 def verify_cluster(cluster: ObservedCluster, expected: JsonObject) -> None:
     verify_buckets(cluster, expected)
+    if "access" in expected:
+        verify_access_rules(cluster, {**expected, **expected["access"]})
     for name, value in expected["settings"].items():
         assert cluster.query_json("config", "get", name)["value"] == value
     for key, expected_key in zip(
@@ -165,6 +203,8 @@ def test_upgraded_cluster_decodes_every_object(version: int, scratch_directory: 
             name: sum(entry is not None for entry in objects.values())
             for name, objects in expected["buckets"].items()
         }
+        for name, versions in expected.get("versions", {}).items():
+            expected_counts[name] = sum(entry["object"] is not None for entry in versions)
 
         def has_counted_objects() -> bool:
             buckets = cluster.query_json("bucket", "list")["buckets"]
@@ -176,11 +216,12 @@ def test_upgraded_cluster_decodes_every_object(version: int, scratch_directory: 
         verify_cluster(cluster, expected)
 
 
+@pytest.mark.parametrize("version", [3, 4])
 @pytest.mark.parametrize("keeps_indexes", [True, False])
-def test_unfinished_work_of_format_3_has_no_effect(
-    keeps_indexes: bool, scratch_directory: Path
+def test_unfinished_work_has_no_effect(
+    version: int, keeps_indexes: bool, scratch_directory: Path
 ) -> None:
-    with extract_fixture(3, scratch_directory, "-interrupted") as (cluster, expected):
+    with extract_fixture(version, scratch_directory, "-interrupted") as (cluster, expected):
         if not keeps_indexes:
             for path in cluster.directory.glob("*/index"):
                 shutil.rmtree(path)
@@ -199,7 +240,7 @@ def test_processes_wait_until_a_running_cluster_leaves_version_2(
 ) -> None:
     remedy = "start the monitors and nodes with this release"
     with extract_fixture(2, scratch_directory) as (cluster, expected):
-        select_binary(PREVIOUS_PATH)
+        select_binary(RELEASE_PATHS[3])
         try:
             cluster.run_local("up")
         finally:

@@ -1,4 +1,4 @@
-"""The binary of the previous release, which `./dev previous-release` builds."""
+"""The binaries of earlier releases, which `./dev previous-release` builds."""
 
 import os
 from pathlib import Path
@@ -8,7 +8,13 @@ import pytest
 import harness.cluster
 from harness.cluster import REPOSITORY_ROOT
 
-PREVIOUS_PATH = REPOSITORY_ROOT / "build" / "previous-release" / "dodeca"
+# By the latest feature version of the release.
+RELEASE_PATHS = {
+    version: REPOSITORY_ROOT / "build" / "previous-release" / f"dodeca-0.{version}"
+    for version in (3, 4)
+}
+PREVIOUS_VERSION = max(RELEASE_PATHS)
+PREVIOUS_PATH = RELEASE_PATHS[PREVIOUS_VERSION]
 
 needs_previous_release = pytest.mark.skipif(
     bool(os.environ.get("DODECA_TEST_SKIP_UPGRADE")), reason="DODECA_TEST_SKIP_UPGRADE is set"

@@ -39,12 +39,13 @@ TEST(MonitorIdentityTest, RefusesAnUnknownFormatVersion) {
   SimulatedDisk disk(simulator);
   SimulatedProcess process(simulator, "monitor", make_host(1));
   Directory& directory = process.adopt_object(disk.open_directory(process));
-  const Buffer content(encode_record_file({"DODEMNID", 5}, kIdentity));
+  const Buffer content(encode_record_file({"DODEMNID", kLatestFeatureVersion + 1}, kIdentity));
   ASSERT_TRUE(simulator.run_task(process, replace_file(directory, "monitor-identity", {content})));
   const Status status = simulator.run_task(process, claim_monitor_directory(directory, kIdentity));
   ASSERT_TRUE(has_error_code(status, ErrorCode::kFailedPrecondition));
   EXPECT_EQ(status.error().message,
-            "file=monitor-identity: format_version=5 is not the supported 4");
+            fmt::format("file=monitor-identity: format_version={} is not the supported {}",
+                        kLatestFeatureVersion + 1, kLatestFeatureVersion));
 }
 
 }  // namespace

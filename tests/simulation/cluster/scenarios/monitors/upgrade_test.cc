@@ -24,7 +24,8 @@ TEST(NewClusterTest, RegistersItsFirstNodeAtTheLatestFeatureVersion) {
   }
 }
 
-class UpgradeTest : public testing::Test {
+// The parameter is the initial feature version.
+class UpgradeTest : public testing::TestWithParam<FeatureVersion> {
  protected:
   // Returns the message of the refusal, or the empty string.
   std::string request_upgrade() {
@@ -33,65 +34,66 @@ class UpgradeTest : public testing::Test {
   }
   FeatureVersion get_feature_version() const { return cluster_.get_map().header.feature_version; }
 
-  // Starts a process that offers the wire versions of release 0.3, and polls the monitors.
+  // Starts a process that offers the wire versions of the earlier release, and polls the monitors.
   ClusterConnection& start_old_gateway() {
     ConnectionOptions options{make_credentials(), {cluster_.get_monitors()[0]->address}};
-    options.credentials.wire_versions = {2, 3};
+    options.credentials.wire_versions = {GetParam() - 1, GetParam()};
     ClusterConnection& connection =
         old_process_.create_object<ClusterConnection>(old_process_, options);
     cluster_.simulator.run_for(1s);
     return connection;
   }
 
-  CheckedCluster cluster_{1, {.node_count = 13, .initial_feature_version = kFeatureVersion3}};
+  CheckedCluster cluster_{1, {.node_count = 13, .initial_feature_version = GetParam()}};
   SimulatedProcess old_process_{cluster_.simulator, "old", make_host(200)};
 };
 
-TEST_F(UpgradeTest, RestartKeepsVersion3AndTheCommandRaisesItWithoutAFailedRequest) {
+TEST_P(UpgradeTest, RestartKeepsTheVersionAndTheCommandRaisesItWithoutAFailedRequest) {
   for (Machine* machine : cluster_.get_monitors())
     cluster_.crash_machine(*machine, CrashMode::kKill);
   for (Machine* machine : cluster_.get_monitors()) cluster_.start_machine(*machine);
-  EXPECT_EQ(cluster_.call_leader(GetStatusRequest{}).value().feature_version, kFeatureVersion3);
+  EXPECT_EQ(cluster_.call_leader(GetStatusRequest{}).value().feature_version, GetParam());
   cluster_.workload.set_enabled(true);
   cluster_.simulator.run_for(3s);
-  EXPECT_EQ(cluster_.get_nodes()[0]->node->get_store().get_format_version(), kFeatureVersion3);
+  EXPECT_EQ(cluster_.get_nodes()[0]->node->get_store().get_format_version(), GetParam());
 
   EXPECT_EQ(request_upgrade(), "");
   cluster_.simulator.run_for(3s);
-  EXPECT_EQ(cluster_.call_leader(GetStatusRequest{}).value().feature_version, kFeatureVersion4);
+  EXPECT_EQ(cluster_.call_leader(GetStatusRequest{}).value().feature_version,
+            kLatestFeatureVersion);
   for (const Machine* machine : cluster_.get_nodes()) {
-    EXPECT_EQ(machine->node->get_store().get_format_version(), kFeatureVersion4);
+    EXPECT_EQ(machine->node->get_store().get_format_version(), kLatestFeatureVersion);
   }
   EXPECT_EQ(cluster_.workload.get_failure_count(), 0) << cluster_.workload.get_last_error();
   cluster_.check_final_state();
   EXPECT_EQ(cluster_.report.violation, "");
 }
 
-TEST_F(UpgradeTest, StoppedMonitorAndPartitionedNodeBlockItUntilTheNodeIsOut) {
+TEST_P(UpgradeTest, StoppedMonitorAndPartitionedNodeBlockItUntilTheNodeIsOut) {
   Machine& monitor = *cluster_.get_monitors()[4];
   Machine& node = *cluster_.get_nodes()[12];
   cluster_.crash_machine(monitor, CrashMode::kKill);
   cluster_.add_partition({{&node}});
   cluster_.simulator.run_for(10s);
   EXPECT_THAT(request_upgrade(), HasSubstr("older release: mon5, r01n2;"));
-  EXPECT_EQ(get_feature_version(), kFeatureVersion3);
+  EXPECT_EQ(get_feature_version(), GetParam());
 
   cluster_.start_machine(monitor);
   cluster_.map_checker.allow_rebuild(node.name);
   ASSERT_TRUE(cluster_.call_leader(ChangeNodeRequest{NodeAction::kDeclareLost, node.name}));
   cluster_.simulator.run_for(2s);
   EXPECT_EQ(request_upgrade(), "");
-  EXPECT_EQ(get_feature_version(), kFeatureVersion4);
+  EXPECT_EQ(get_feature_version(), kLatestFeatureVersion);
 }
 
-TEST_F(UpgradeTest, IdleOldGatewayBlocksIt) {
+TEST_P(UpgradeTest, IdleOldGatewayBlocksIt) {
   start_old_gateway();
   cluster_.simulator.run_for(5min);
   EXPECT_THAT(request_upgrade(), HasSubstr("hosts: " + format_host({make_host(200)})));
-  EXPECT_EQ(get_feature_version(), kFeatureVersion3);
+  EXPECT_EQ(get_feature_version(), GetParam());
 }
 
-TEST_F(UpgradeTest, OldGatewayThatWasPausedIsRefusedOnOpenAndOnNewConnections) {
+TEST_P(UpgradeTest, OldGatewayThatWasPausedIsRefusedOnOpenAndOnNewConnections) {
   ClusterConnection& connection = start_old_gateway();
   const auto call_node = [&](int index, Duration max_wait) {
     const GetMapRequest request{max_wait > 0s ? cluster_.get_map().epoch : 0, max_wait};
@@ -112,14 +114,15 @@ TEST_F(UpgradeTest, OldGatewayThatWasPausedIsRefusedOnOpenAndOnNewConnections) {
   cluster_.simulator.run_for(1s);
   old_process_.resume();
 
-  EXPECT_THAT(wait_for_error(running_call), HasSubstr("the cluster has feature_version=4"));
-  EXPECT_THAT(wait_for_error(call_node(0, 0s)), HasSubstr("the cluster has feature_version=4"));
+  const auto refusal = fmt::format("the cluster has feature_version={}", kLatestFeatureVersion);
+  EXPECT_THAT(wait_for_error(running_call), HasSubstr(refusal));
+  EXPECT_THAT(wait_for_error(call_node(0, 0s)), HasSubstr(refusal));
   EXPECT_THAT(wait_for_error(call_node(2, 0s)), HasSubstr("no common wire version"));
   cluster_.simulator.run_for(10s);
-  EXPECT_EQ(connection.get_map()->header.feature_version, kFeatureVersion3);
+  EXPECT_EQ(connection.get_map()->header.feature_version, GetParam());
 }
 
-TEST_F(UpgradeTest, MonitorWithADifferentStateExitsAndRejoinsOnAnEmptyDirectory) {
+TEST_P(UpgradeTest, MonitorWithADifferentStateExitsAndRejoinsOnAnEmptyDirectory) {
   Machine& monitor = *cluster_.get_monitors()[&cluster_.get_leader() == cluster_.get_monitors()[0]];
   cluster_.crash_machine(monitor, CrashMode::kKill);
   edit_monitor_state(cluster_, monitor,
@@ -138,15 +141,15 @@ TEST_F(UpgradeTest, MonitorWithADifferentStateExitsAndRejoinsOnAnEmptyDirectory)
 }
 
 // An owner then accepts a write of the new version only after it has the map.
-TEST_F(UpgradeTest, FencesEveryGroup) {
+TEST_P(UpgradeTest, FencesEveryGroup) {
   const Epoch epoch = cluster_.call_leader(RaiseFeatureVersionRequest{}).value().epoch;
-  ASSERT_EQ(get_feature_version(), kFeatureVersion4);
+  ASSERT_EQ(get_feature_version(), kLatestFeatureVersion);
   EXPECT_EQ(cluster_.get_map().header.witness_epoch, epoch);
   for (const ShardId shard : list_map_shards(cluster_.get_map()))
     EXPECT_EQ(get_changed_epoch(cluster_.get_map(), shard.group), epoch);
 }
 
-TEST_F(UpgradeTest, ReplacesTheLogOfThePreviousVersionByASnapshot) {
+TEST_P(UpgradeTest, ReplacesTheLogOfThePreviousVersionByASnapshot) {
   ASSERT_EQ(request_upgrade(), "");
   cluster_.simulator.run_for(1s);
   for (Machine* monitor : cluster_.get_monitors()) {
@@ -156,9 +159,12 @@ TEST_F(UpgradeTest, ReplacesTheLogOfThePreviousVersionByASnapshot) {
         cluster_.simulator.run_task(old_process_, raft::read_persistent_state(directory));
     const Result<MonitorState> state = deserialize<MonitorState>(log.value().snapshot.state);
     ASSERT_TRUE(state) << monitor->name;
-    EXPECT_EQ(state->map.header.feature_version, kFeatureVersion4);
+    EXPECT_EQ(state->map.header.feature_version, kLatestFeatureVersion);
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Versions, UpgradeTest,
+                         testing::Values(kFeatureVersion3, kFeatureVersion4));
 
 TEST(DiskFormatTest, NodeStoresNoWriteOfTheNewVersionInTheOldFormat) {
   CheckedCluster cluster(
@@ -175,7 +181,7 @@ TEST(DiskFormatTest, NodeStoresNoWriteOfTheNewVersionInTheOldFormat) {
     bool are_raised = true;
     for (const Machine* machine : cluster.get_nodes()) {
       Store& store = machine->node->get_store();
-      if (store.get_format_version() == kFeatureVersion4) continue;
+      if (store.get_format_version() == kLatestFeatureVersion) continue;
       are_raised = false;
       for (const ShardId shard : store.list_shards()) {
         for (const WriteRecord& record : list_records(store, shard))
