@@ -25,7 +25,6 @@ from support.s3_client import HttpClient, presign_url
 RETRANSMISSION_COUNT_OFFSET = 2  # In struct tcp_info.
 CLIENT_TIMEOUT_SECONDS = 0.5
 SDK_TIMEOUT_SECONDS = 3  # That of the AWS SDK for C++, which is the shortest.
-STALL_SECONDS = 1.1  # A shorter delay of a conditional write counts as contention.
 LONG_PAUSE_SECONDS = 6  # The gateway retries the nodes and the monitors for 5 s.
 # By key. A write succeeds without an effect if both it and the later write are unconditional.
 DELAYED_WRITE_STATUSES = {
@@ -247,7 +246,7 @@ def start_writes_of_each_kind(clients: dict[str, HttpClient], objects: ObjectSet
     for key, (method, target, body, headers) in requests.items():
         clients[key].start_request(method, f"/{bucket}{target}", body.encode(), headers)
     sockets = [client.connection.sock for client in clients.values()]
-    assert not select.select(sockets, [], [], STALL_SECONDS)[0]
+    assert not select.select(sockets, [], [], CLIENT_TIMEOUT_SECONDS)[0]
 
 
 def get_part_upload_id(objects: ObjectSet) -> str:

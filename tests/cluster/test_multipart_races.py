@@ -14,7 +14,8 @@ from botocore.exceptions import ClientError
 from support.observed_cluster import ClusterFactory
 from support.s3_client import BUCKET, BotoClient, create_boto_client
 
-RACE_COUNT = 40
+MIN_RACE_COUNT = 150
+MAX_RACE_COUNT = 600  # Reached only while one of the two operations has never won.
 OLD_BODY = b"old"
 NEW_BODY = b"replacement"
 
@@ -41,18 +42,23 @@ def run_races(
     """Moves the start of `operation` toward the instant at which it stops winning."""
     client = clients[0]
     offset_s = 0.0
+    generator = random.Random(name)
+    outcomes: set[bool] = set()
     with ThreadPoolExecutor(2) as executor:
-        for index in range(RACE_COUNT):
+        for index in range(MAX_RACE_COUNT):
+            if index >= MIN_RACE_COUNT and len(outcomes) == 2:
+                return
             key = {"Bucket": BUCKET, "Key": f"{name}-{index}"}
             upload = {**key, "UploadId": client.create_multipart_upload(**key)["UploadId"]}
             etag = client.upload_part(**upload, PartNumber=1, Body=OLD_BODY)["ETag"]
-            delay_s = offset_s + random.uniform(-0.004, 0.004)
+            delay_s = offset_s + generator.uniform(-0.004, 0.004)
             completion = executor.submit(
                 get_result_code, client.complete_multipart_upload, -delay_s, **upload,
                 MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
             other = executor.submit(get_result_code, operation, delay_s, **upload, **arguments)
             codes = completion.result(), other.result()
-            step_s = 0.04 / (index + 1)
+            outcomes.add(codes[1] == "OK")
+            step_s = 0.04 / (index + 1) if len(outcomes) == 2 else 0.01
             offset_s += step_s if codes[1] == "OK" else -step_s
             has_object = get_result_code(client.head_object, 0, **key) == "OK"
             yield Race(*codes, client.get_object(**key)["Body"].read() if has_object else None)

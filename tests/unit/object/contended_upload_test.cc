@@ -43,5 +43,12 @@ TEST_F(ContendedUploadTest, SettlementNeedsNoIntervalWithoutABallot) {
   EXPECT_LT(cluster_.elapsed_time, 100ms);
 }
 
+// An abort needs a ballot of its own, after the others have ended at 500 ms. Its polls are up to
+// half of its wait apart, and the ballot has the limit of the tests above.
+TEST_F(ContendedUploadTest, AbortSucceedsSoonAfterTheLastOtherBallot) {
+  EXPECT_THAT(cluster_.run_task(abort_upload(*cluster_.client, upload_key_)), Succeeds());
+  EXPECT_LT(cluster_.elapsed_time, 500ms + 250ms + 100ms);
+}
+
 }  // namespace
 }  // namespace dodeca

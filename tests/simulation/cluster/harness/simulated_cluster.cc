@@ -183,6 +183,7 @@ Task<> SimulatedCluster::run_monitor(Machine& machine) {
   };
   Directory& directory = process.adopt_object(machine.disk->open_directory(process));
   auto monitor = co_await Monitor::start(process, directory, std::move(options));
+  if (monitor) machine.monitor = monitor->get();
   const Error error = monitor
                           ? co_await process.adopt_object(std::move(*monitor)).wait_for_failure()
                           : monitor.error();
@@ -227,6 +228,7 @@ void SimulatedCluster::crash_machine(Machine& machine, CrashMode mode) {
   if (machine.process) machine.process->crash(mode);
   machine.process.reset();
   machine.is_stopping = false;
+  machine.monitor = nullptr;
   machine.node = nullptr;
   machine.connection = nullptr;
   machine.client = nullptr;

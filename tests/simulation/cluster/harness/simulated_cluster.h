@@ -78,6 +78,7 @@ struct Machine {
   std::optional<std::uint64_t> capacity_bytes;  // Replaces node_capacity_bytes at the next start.
   std::unique_ptr<SimulatedProcess> process;    // Null while the machine is down.
   // Owned by `process`, and null until it has started.
+  Monitor* monitor = nullptr;
   StorageNode* node = nullptr;
   ClusterConnection* connection = nullptr;
   ObjectClient* client = nullptr;

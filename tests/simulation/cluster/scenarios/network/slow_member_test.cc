@@ -63,6 +63,13 @@ class SlowMemberFixture {
   MaintenanceResponse request_lease() {
     return cluster_.call_leader(RequestMaintenanceRequest{{.racks = {"r12"}}, 10min}).value();
   }
+  std::uint64_t get_term() {
+    MetricsWriter writer;
+    cluster_.get_leader().monitor->write_metrics(writer);
+    const std::string text = writer.format_text();
+    const std::string_view prefix = "\ndodeca_monitor_term ";
+    return std::stoull(text.substr(text.find(prefix) + prefix.size()));
+  }
   // Runs the simulator, and returns the names of the successive leaders.
   std::vector<std::string> observe_leaders(Duration duration) {
     std::vector<std::string> names;
@@ -138,9 +145,11 @@ TEST_P(SlowMemberTest, LeadershipMovesOnceToAMonitorThatIsNotSlow) {
   start_load({.reads_per_second = 100, .writes_per_second = 50});
   Machine* leader = &cluster_.get_leader();
   Machine* follower = cluster_.get_monitors()[cluster_.get_monitors()[0] == leader];
+  const std::uint64_t term = get_term();
   for (Machine* monitor : {leader, follower}) set_fault(*monitor, GetParam().fault);
   EXPECT_THAT(observe_leaders(40s),
               testing::ElementsAre(leader->name, testing::Ne(follower->name)));
+  EXPECT_EQ(get_term(), term + 1);
   EXPECT_THAT(
       cluster_.get_health_check("MONITOR_SLOW").message,
       testing::AllOf(HasSubstr(describe_member(*leader)), HasSubstr(describe_member(*follower))));
@@ -219,20 +228,24 @@ TEST_F(DistantMemberTest, NodeDoesNotPaceAHighRateOfWrites) {
 }
 
 TEST_F(DistantMemberTest, LeaderStaysIfAllMonitorsAreDistant) {
+  const std::uint64_t term = get_term();
   for (const Machine* monitor : cluster_.get_monitors())
     cluster_.simulator.get_network().set_host_delay(monitor->address.host, 60ms);
   EXPECT_THAT(observe_leaders(40s), testing::SizeIs(1));
+  EXPECT_EQ(get_term(), term);
   EXPECT_THAT(cluster_.get_status().health_checks, testing::IsEmpty());
 }
 
 // The other monitors could not elect a leader without the vote of a slow one.
 TEST_F(DistantMemberTest, LeaderStaysIfNoMajorityIsFaster) {
+  const std::uint64_t term = get_term();
   MachineList followers = cluster_.get_monitors();
   std::erase(followers, &cluster_.get_leader());
   cluster_.simulator.get_network().set_host_delay(cluster_.get_leader().address.host, 100ms);
   for (int index = 0; index < 2; ++index)
     cluster_.crash_machine(*followers[index], CrashMode::kKill);
   EXPECT_THAT(observe_leaders(40s), testing::SizeIs(1));
+  EXPECT_EQ(get_term(), term);
 }
 
 }  // namespace
