@@ -13,13 +13,23 @@ if(support_sources)
   target_link_libraries(dodeca_test_support INTERFACE dodeca_simulated_runtime)
 endif()
 
+# The timeouts only end hangs. ctest starts the tests of the highest cost first.
+function(discover_tests name)
+  set(cost 1)
+  if(name MATCHES _simulation$)
+    set(cost 100)
+  endif()
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 300
+                       PROPERTIES TIMEOUT 2700 COST ${cost} LABELS ${name})
+endfunction()
+
 # Builds the sources in `directory` as the GoogleTest executable `name`.
 function(add_test_directory name directory)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cc)
   if(sources)
     add_executable(${name} ${sources})
     target_link_libraries(${name} PRIVATE ${ARGN} dodeca_test_support GTest::gtest_main)
-    gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 900 LABELS ${name})
+    discover_tests(${name})
   endif()
 endfunction()
 

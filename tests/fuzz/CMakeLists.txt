@@ -7,7 +7,7 @@ target_link_libraries(dodeca_fuzz_targets PUBLIC dodeca_monitor dodeca_node dode
 
 add_executable(fuzz_test fuzz_test.cc)
 target_link_libraries(fuzz_test PRIVATE dodeca_fuzz_targets GTest::gtest_main)
-gtest_discover_tests(fuzz_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 900)
+discover_tests(fuzz_test)
 
 # Every preset compiles the entry points. Only an instrumented build can link them.
 add_library(dodeca_fuzzer_entry OBJECT libfuzzer_entry.cc)

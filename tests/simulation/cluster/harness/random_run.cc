@@ -16,7 +16,7 @@ namespace {
 
 constexpr std::uint64_t kMinOperationCount = 1000;
 constexpr Duration kFaultPhaseTimeout = 2h;
-// In real time. A seed takes about a second, and a test case is killed after 15 minutes.
+// In CPU time. A seed takes about a second, and a few minutes at most with the sanitizers.
 constexpr Duration kSeedTimeout = 10min;
 // Per acknowledgement. Opening a copy of every disk costs a tenth of a run.
 constexpr double kDiskCopyProbability = 0.001;
@@ -78,6 +78,7 @@ RunReport run_cluster(std::uint64_t seed, bool uses_versions) {
   if (seed % 4 == 0 && !uses_versions)
     cluster_options.initial_feature_version = kMinServedFeatureVersion;
   if (seed >= kFirstTailSeed) cluster_options.initial_feature_version = kLatestFeatureVersion;
+  if (seed % 8 == 2) cluster_options.initial_feature_version = kFeatureVersion4;
   if (seed % 4 == 1) cluster_options.fast_capacity_bytes = kMinFastCapacity;
   WorkloadOptions workload_options = draw_workload_options(random);
   if (seed % 3 == 0) workload_options.condition_probability = seed % 2 == 0 ? 0.4 : 0.9;

@@ -31,7 +31,7 @@ SeedWatchdog::SeedWatchdog(std::uint64_t seed, Duration timeout)
   event.sigev_notify = SIGEV_SIGNAL;
   event.sigev_signo = SIGALRM;
   event.sigev_value.sival_ptr = &message_;
-  DODECA_CHECK(timer_create(CLOCK_MONOTONIC, &event, &timer_) == 0);
+  DODECA_CHECK(timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &timer_) == 0);
   const itimerspec expiry{.it_value = {timeout / 1s, timeout % 1s / 1ns}};
   DODECA_CHECK(timer_settime(timer_, 0, &expiry, nullptr) == 0);
 }

@@ -7,7 +7,7 @@
 
 namespace dodeca {
 
-// Prints `seed` and ends the process with status 1 if it exists for `timeout` of real time.
+// Prints `seed` and ends the process with status 1 once its thread has used `timeout` of CPU time.
 class SeedWatchdog {
  public:
   SeedWatchdog(std::uint64_t seed, Duration timeout);

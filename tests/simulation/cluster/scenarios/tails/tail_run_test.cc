@@ -7,18 +7,16 @@
 namespace dodeca {
 namespace {
 
-constexpr std::uint64_t kSeedsPerPart = 12;
+constexpr std::uint64_t kSeedCount = 48;
 
 class TailRunTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(TailRunTest, KeepsGuarantees) {
-  for (std::uint64_t index = 0; index < kSeedsPerPart; ++index) {
-    const std::uint64_t seed = kFirstTailSeed + GetParam() * kSeedsPerPart + index;
-    EXPECT_EQ(run_random_seed(seed).violation, "") << "seed=" << seed;
-  }
+  const std::uint64_t seed = kFirstTailSeed + GetParam();
+  EXPECT_EQ(run_random_seed(seed).violation, "") << "seed=" << seed;
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, TailRunTest, testing::Range<std::uint64_t>(0, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, TailRunTest, testing::Range<std::uint64_t>(0, kSeedCount));
 
 }  // namespace
 }  // namespace dodeca
