@@ -60,6 +60,19 @@ inline std::optional<ObjectKey> find_version_key(const WriteRecord& record) {
   return make_version_key(record.key, get_version_id(*record.version->extension));
 }
 
+// Returns the kVersion key that must have `write` before the higher `head` covers it. A head covers
+// a write without such a key by itself. So it does one from before the versioning, unless that is a
+// completion, whose parts would be lost although the head has replaced no version.
+inline std::optional<ObjectKey> find_required_version_key(const WriteRecord& write,
+                                                          const Version& head) {
+  const Version& version = *write.version;
+  if (head.tag <= version.tag ||
+      (is_unversioned(version) && (!version.attributes.upload_id || is_unversioned(head)))) {
+    return std::nullopt;
+  }
+  return find_version_key(write);
+}
+
 // Returns the key by which a report names `record` to an operator.
 inline ObjectKey get_reported_key(const WriteRecord& record) {
   if (!record.version || !record.version->extension->history_id) return record.key;

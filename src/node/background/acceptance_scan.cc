@@ -5,6 +5,7 @@
 #include "record/index_name.h"
 #include "record/tag_revision.h"
 #include "record/upload_tombstone.h"
+#include "record/version_history.h"
 
 namespace dodeca {
 namespace {
@@ -102,11 +103,15 @@ Task<Status> close_completed_uploads(Runtime& runtime, Store& store, ShardId sha
   AcceptanceScan scan(runtime, store, shard);
   const auto derive_tombstone = [&](const AcceptedWrite& accepted) -> std::optional<WriteRecord> {
     const Version& version = *accepted.write.version;
-    const Tag& latest_tag = accepted.latest.version->tag;
+    if (!version.attributes.upload_id) return std::nullopt;
+    const auto version_key = find_required_version_key(accepted.write, *accepted.latest.version);
+    const std::optional<WriteRecord> latest =
+        version_key ? scan.find_highest_record(*version_key) : accepted.latest;
+    if (!latest) return std::nullopt;
+    const Tag& latest_tag = latest->version->tag;
     // A renewal follows the write that it copies. A later ballot may still replace a recent write.
-    if (!version.attributes.upload_id ||
-        (latest_tag < version.tag && !has_same_content(latest_tag, version.tag)) ||
-        std::min(accepted.write.begin_epoch, accepted.latest.begin_epoch) >= horizon) {
+    if ((latest_tag < version.tag && !has_same_content(latest_tag, version.tag)) ||
+        std::min(accepted.write.begin_epoch, latest->begin_epoch) >= horizon) {
       return std::nullopt;
     }
     const std::optional<WriteRecord> upload = scan.find_highest_record(

@@ -40,10 +40,8 @@ Task<Status> Proposer::read_last_version() {
   const std::optional<WriteRecord>& write = paxos.get_acceptance().last_write;
   const std::optional<WriteRecord>& latest = paxos.get_latest_record();
   paxos.record_missing_version(std::nullopt);
-  if (!write || !latest || latest->version->tag <= write->version->tag ||
-      is_unversioned(*write->version))
-    co_return Status{};
-  const std::optional<ObjectKey> key = find_version_key(*write);
+  if (!write || !latest) co_return Status{};
+  const std::optional<ObjectKey> key = find_required_version_key(*write, *latest->version);
   if (!key) co_return Status{};
   const auto version = co_await registers.read_record(*key);
   DODECA_CO_RETURN_IF_ERROR(version);

@@ -7,6 +7,7 @@
 #include "object/multipart/part_listing.h"
 #include "object/rounds/write_id.h"
 #include "record/upload_tombstone.h"
+#include "record/version_history.h"
 
 namespace dodeca {
 namespace {
@@ -45,9 +46,9 @@ class ClosedUploadDetector {
  private:
   enum class CompletionState : std::uint8_t {
     kNone,       // No completion precedes the present version of the object.
-    kPending,    // Likewise, but one that follows it may be proposed.
+    kPending,    // Likewise, but one may be proposed that follows it, or that adds a version.
     kUndecided,  // That depends on the value which an unfinished ballot chooses.
-    kEffective,  // A completion is chosen, and the object has its version or a higher one.
+    kEffective,  // A completion is chosen, and its version is stored or was replaced.
   };
   using enum CompletionState;
 
@@ -122,7 +123,7 @@ class ClosedUploadDetector {
     const auto accepted_id = write ? write->version->attributes.upload_id : std::nullopt;
     if (accepted_id == upload_id) accepted_blobs_ = write->blobs;
 
-    bool is_covered = false;
+    Result<bool> is_covered = false;
     const WriteId previous_object_id = object_id_;
     if (accepted_id == upload_id || ballot_ > acceptance_tag_ || is_repeated) {
       const auto latest = co_await registers_.read_record(reader_.key);
@@ -134,7 +135,8 @@ class ClosedUploadDetector {
       if (has_record) object_id_ = (*latest)->id;
       if (has_record && accepted_id == upload_id) {
         if ((*latest)->version->attributes.upload_id == upload_id) co_return kEffective;
-        is_covered = (*latest)->version->tag >= write->version->tag;
+        is_covered = co_await is_write_covered(*write, *(*latest)->version);
+        DODECA_CO_RETURN_IF_ERROR(is_covered);
       }
     }
     DODECA_CO_RETURN_IF_ERROR(co_await read_ballot());
@@ -144,7 +146,15 @@ class ClosedUploadDetector {
     // Each later completion follows the object and the parts that its ballot reads.
     if (accepted_id != upload_id && choice_tracker_.has_choice()) co_return kNone;
     if (ballot_ > acceptance_tag_) co_return kUndecided;
-    co_return is_covered ? kEffective : kPending;
+    co_return *is_covered ? kEffective : kPending;
+  }
+
+  Task<Result<bool>> is_write_covered(const WriteRecord& write, const Version& head) {
+    const std::optional<ObjectKey> key = find_required_version_key(write, head);
+    if (!key) co_return head.tag >= write.version->tag;
+    const auto version = co_await registers_.read_record(*key);
+    DODECA_CO_RETURN_IF_ERROR(version);
+    co_return *version && (*version)->version->tag >= write.version->tag;
   }
 
   Task<Status> read_ballot() {

@@ -5,6 +5,7 @@
 #include "common/rare_path.h"
 #include "object/consensus/ballot_registers.h"
 #include "object/list/listing.h"
+#include "object/versioning/version_listing.h"
 #include "record/acceptance.h"
 #include "record/register_key.h"
 #include "record/version_date.h"
@@ -354,6 +355,47 @@ class InterruptedCompletionTest : public CompletionTest {
     std::ignore = co_await complete_upload(*gateway.client, std::move(upload), {1, 1}, assembler);
   }
 };
+
+// The parameters say whether versioning is enabled only after the crashes, and whether a checkpoint
+// precedes the checks of the uploads.
+class VersionedCompletionTest : public InterruptedCompletionTest,
+                                public testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  void enable_versioning() {
+    ASSERT_TRUE(run_task(versions_.set_versioning({cluster_.get_bucket(), true})));
+  }
+  int count_completed_versions(const std::string& name) {
+    Machine& gateway = get_gateway(0);
+    const ListPage page = run_task(list_objects(*gateway.connection, *gateway.client,
+                                                {.bucket = cluster_.get_bucket(),
+                                                 .prefix = name + '\0',
+                                                 .kind = KeyKind::kVersion}))
+                              .value();
+    return std::ranges::count(page.entries, kPartSizeStep, &ListEntry::size);
+  }
+
+  VersionClient& versions_ = get_gateway(0).process->adopt_object(
+      std::make_unique<VersionClient>(*get_gateway(0).connection, *get_gateway(0).client));
+};
+
+TEST_P(VersionedCompletionTest, UploadStaysOpenOrBecomesAVersionBelowALaterWrite) {
+  const auto [is_enabled_late, runs_checkpoint] = GetParam();
+  cluster_.simulator.run_for(5s);
+  if (!is_enabled_late) enable_versioning();
+  const std::vector<ObjectKey> uploads = interrupt_completions();
+  if (is_enabled_late) enable_versioning();
+  for (const ObjectKey& upload : uploads)
+    ASSERT_TRUE(cluster_.put_object(upload.name, kOverwriteSize));
+  if (runs_checkpoint) wait_for_collection();
+  for (const ObjectKey& upload : uploads) {
+    if (is_upload_listed(upload)) std::ignore = run_task(complete_with_part(0, upload, 1));
+    EXPECT_FALSE(is_upload_listed(upload)) << upload.name;
+    EXPECT_EQ(count_completed_versions(upload.name), 1) << upload.name;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, VersionedCompletionTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
 
 TEST_F(InterruptedCompletionTest, ConditionalRepetitionAfterAnOverwriteFindsNoUpload) {
   for (const ObjectKey& upload : overwrite_completed_objects())
