@@ -105,7 +105,7 @@ conditional deletions. With `lifecycle_day_length` at 10 s, 117 pass, and the th
 ## Open
 
 - Each rule above whose absence no test detects needs a scripted scenario, and the model needs the built variants.
-- If an owner pulls the record of a removed version from one that has missed the link, and the pull ends before the removal, it shows that version until its next pull ([L46](bug-L46-pull-restores-a-removed-version.md)).
+- If an owner pulls the record of a removed version from one that has missed the link, and the pull ends before the removal, it shows that version until its next pull ([L46](bug-L107-removed-version-returns.md)).
 - Under contention on one name, about 90 of 3,800 tag changes and removals got the 503 of a delayed write, with no fault ([G23](bug-G23-contended-version-change-is-refused.md)).
 - With two clients that keep changing the tags and the ACL of a name, a PUT and the removal of that version take 0.7 s together, against 54 ms alone.
 - A 404 lacks the delete marker's headers if that marker is removed during the request: the gateway reads it separately.

@@ -53,6 +53,8 @@ struct ShardStatus {
   bool is_being_removed = false;
   GarbageSummary garbage_records;  // See collect_records.
   GarbageSummary unlinked_blobs;
+  // Of the last collect_records. A record begun before it that the shard lacks was garbage.
+  Epoch collected_horizon = 0;
 };
 
 // A put_write of a record with linked blobs.

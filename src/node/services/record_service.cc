@@ -92,7 +92,7 @@ Result<GetWritesResponse> RecordService::execute_request(ShardState& shard,
     ++response.processed_count;
     if (!*write) continue;
     blob_count += (*write)->record.blobs.size();
-    response.records.push_back(std::move((*write)->record));
+    DODECA_RETURN_IF_ERROR(append_record(shard.id, std::move((*write)->record), response.records));
   }
   return response;
 }
@@ -119,7 +119,7 @@ Result<GetSuccessorsResponse> RecordService::execute_request(ShardState& shard,
     blob_count += (*write)->record.blobs.size();
     const bool has_history =
         key->kind == KeyKind::kObject && !is_unversioned(*(*write)->record.version);
-    response.records.push_back(std::move((*write)->record));
+    DODECA_RETURN_IF_ERROR(append_record(shard.id, std::move((*write)->record), response.records));
     if (!has_history) continue;
     // An earlier head may have replaced the null version, and still be its successor.
     write = find_successor(shard.id, make_version_key(*key, kNullVersionId));
@@ -129,6 +129,23 @@ Result<GetSuccessorsResponse> RecordService::execute_request(ShardState& shard,
     response.records.push_back(std::move((*write)->record));
   }
   return response;
+}
+
+// The other owners may have collected that removal, and a pull can end after any response.
+Status RecordService::append_record(ShardId shard, WriteRecord record,
+                                    std::vector<WriteRecord>& records) {
+  const ClusterMap& map = *node_.connection.get_map();
+  if (record.begin_epoch < map.get_group(shard.group).checkpoint.horizon &&
+      map.find_versioning(record.key.bucket) != nullptr) {
+    if (const std::optional<ObjectKey> key = find_version_key(record)) {
+      auto write = node_.store.find_highest_version(shard, *key);
+      DODECA_RETURN_IF_ERROR(write);
+      if (*write && (*write)->record.key == *key && (*write)->record.version->is_tombstone)
+        records.push_back(std::move((*write)->record));
+    }
+  }
+  records.push_back(std::move(record));
+  return {};
 }
 
 Result<std::optional<StoredWrite>> RecordService::find_successor(ShardId shard,

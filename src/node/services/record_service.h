@@ -20,6 +20,8 @@ class RecordService {
   Result<GetWritesResponse> execute_request(ShardState& shard, const GetWritesRequest& request);
   Result<GetSuccessorsResponse> execute_request(ShardState& shard,
                                                 const GetSuccessorsRequest& request);
+  // Puts the removal of its version before a `record` from before the checkpoint's horizon.
+  Status append_record(ShardId shard, WriteRecord record, std::vector<WriteRecord>& records);
   Result<std::optional<StoredWrite>> find_successor(ShardId shard, const ObjectKey& key);
 
   template <class Request>

@@ -175,9 +175,12 @@ Result<PutWriteResult> LogApplier::apply_write(ShardStatus& shard, const WriteRe
   if (record.version && !record.version->extension.is_default()) begin_history(shard, key, record);
   const ObjectKeyEntry* version_key =
       key.has_history ? find_version_entry(group, key, record) : nullptr;
+  // An owner that has missed the successor of a head still offers that head, although this one may
+  // have collected the removal of its version.
+  const bool was_dropped = !entry.write && record.begin_epoch < shard.collected_horizon;
   PutWriteResult result{.is_superseded = is_part_of_closed_upload(tables_, group, record.key) ||
                                          (is_superseded(record, key.get_versions()) &&
-                                          (version_key == nullptr ||
+                                          (version_key == nullptr || was_dropped ||
                                            is_superseded(record, version_key->get_versions())))};
   if (!entry.write && !result.is_superseded) {
     insert_write(shard, key, record, location, extents);

@@ -119,6 +119,8 @@ bool LogApplier::collect_garbage(GroupId group, KeyPrefix table, Epoch horizon,
                                  std::string& cursor) {
   ShardStatus& shard = modify_shard(group);
   GarbageSummary& summary = get_summary(shard, table);
+  if (table == KeyPrefix::kGarbageWrite)
+    shard.collected_horizon = std::max(shard.collected_horizon, horizon);
   if (!summary.has_items_before(horizon)) return true;
   const bool is_first_step = cursor.empty();
   const auto keys = take_keys(
@@ -174,6 +176,7 @@ bool LogApplier::remove_closed_parts() {
 }
 
 bool LogApplier::discard_records(GroupId group, std::string& cursor) {
+  modify_shard(group).collected_horizon = 0;
   const auto keys = take_keys(
       tables_.reader, tables_.entries, make_id_range(KeyPrefix::kEntry, group, {}), cursor,
       [&](std::string_view key) { load_removal(tables_, group, parse_trailing_id(key)); });

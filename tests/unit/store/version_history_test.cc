@@ -2,7 +2,6 @@
 
 #include "record/tag_revision.h"
 #include "simulated_store.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -118,7 +117,23 @@ TEST_F(VersionHistoryTest, PulledHeadDoesNotRestoreARemovedVersion) {
   ASSERT_TRUE(put_write(successor));
   ASSERT_TRUE(run_task(store->collect_records(kShard, 5)));
   ASSERT_TRUE(put_write(version));
-  EXPECT_KNOWN_BUG("L46", find_highest_id(removal.key) != version.id);
+  EXPECT_EQ(find_highest_id(removal.key), std::nullopt);
+  ASSERT_TRUE(run_task(store->flush_index()));
+  ASSERT_TRUE(restart_store());
+  ASSERT_TRUE(put_write(version));
+  EXPECT_EQ(find_highest_id(removal.key), std::nullopt);
+  EXPECT_EQ(get_write_count(), 1);
+}
+
+TEST_F(VersionHistoryTest, DiscardedShardAcceptsVersionsFromBeforeTheHorizon) {
+  const WriteRecord version = make_version(1);
+  const WriteRecord successor = make_version(2);
+  ASSERT_TRUE(put_write(successor));
+  ASSERT_TRUE(run_task(store->collect_records(kShard, 5)));
+  ASSERT_TRUE(run_task(store->discard_records(kShard)));
+  ASSERT_TRUE(put_write(successor));
+  ASSERT_TRUE(put_write(version));
+  EXPECT_EQ(find_highest_id(*find_version_key(version)), version.id);
 }
 
 }  // namespace

@@ -1,0 +1,104 @@
+// Heads that lag behind a removal or a revision of their version.
+
+#include "cluster/group_route.h"
+#include "object/versioning/version_client.h"
+#include "protocol/reconciliation_protocol.h"
+#include "simulation/cluster/harness/scripted_cluster.h"
+
+namespace dodeca {
+namespace {
+
+template <class Request>
+Task<Result<typename Request::Response>> call_owner(ClusterConnection& connection, ObjectKey key,
+                                                    SlotIndex slot, Request request) {
+  const GroupRoute route = make_route(connection, key);
+  request.header = route.make_header(slot);
+  co_return co_await connection.get_rpc_client().call(route.holders[slot].address, request, 10s);
+}
+
+class StaleHeadTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.simulator.run_for(5s);
+    ASSERT_TRUE(run_task(versions_.set_versioning({key_.bucket, true})));
+  }
+
+  template <class T>
+  T run_task(Task<T> task) {
+    return cluster_.simulator.run_task(*machine_.process, std::move(task));
+  }
+  WriteRecord put_version() {
+    EXPECT_TRUE(cluster_.put_object(key_.name, 100));
+    return run_task(machine_.client->get_record(key_)).value();
+  }
+  Store& get_store(SlotIndex slot) { return cluster_.list_owners(key_)[slot]->node->get_store(); }
+  std::optional<WriteRecord> find_stored_record(SlotIndex slot, const ObjectKey& key) {
+    const auto write = get_store(slot).find_highest_version({GroupId{0}, slot}, key).value();
+    return write ? std::optional(write->record) : std::nullopt;
+  }
+
+  ScriptedCluster cluster_{{.group_count = 1}};
+  Machine& machine_ = cluster_.get_operator();
+  const ObjectKey key_ = cluster_.make_key("key");
+  VersionClient& versions_ = machine_.process->adopt_object(
+      std::make_unique<VersionClient>(*machine_.connection, *machine_.client));
+};
+
+// A checkpoint has passed the removal of the latest version, whose link only slot 0 then misses.
+// The other owners have collected the removal.
+class CollectedRemovalTest : public StaleHeadTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(StaleHeadTest::SetUp());
+    put_version();
+    removed_ = put_version();
+    version_key_ = find_version_key(removed_).value();
+    ASSERT_TRUE(run_task(versions_.remove_version(version_key_, {}, {.defers_refresh = true})));
+    const Epoch removal_epoch = cluster_.get_map().epoch;
+    ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "3s"}));
+    ASSERT_TRUE(cluster_.wait_until(
+        [&] { return cluster_.get_map().get_group(GroupId{0}).checkpoint.horizon > removal_epoch; },
+        90s));
+    ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "1h"}));
+    cluster_.simulator.run_for(10s);
+
+    MachineList peers = cluster_.list_owners(key_);
+    Machine* stale_owner = std::exchange(peers[0], &machine_);
+    cluster_.add_partition({{stale_owner}, peers});
+    ASSERT_TRUE(run_task(versions_.refresh_head(key_)));
+    cluster_.simulator.run_for(5s);
+    ASSERT_EQ(find_stored_record(0, key_).value().id, removed_.id);
+    ASSERT_FALSE(find_stored_record(1, version_key_));
+  }
+
+  template <class Request>
+  auto call_from_gateway(SlotIndex slot, Request request) {
+    Machine& gateway = *cluster_.get_gateways()[0];
+    return cluster_.simulator.run_task(
+        *gateway.process, call_owner(*gateway.connection, key_, slot, std::move(request)));
+  }
+
+  WriteRecord removed_;
+  ObjectKey version_key_;
+};
+
+TEST_F(CollectedRemovalTest, DelayedWriteBackRestoresNoVersion) {
+  for (SlotIndex slot = 1; slot < kSlotCount; ++slot) {
+    ASSERT_TRUE(
+        call_from_gateway(slot, PutWriteRequest{.record = removed_, .is_write_back = true}));
+    EXPECT_FALSE(find_stored_record(slot, version_key_));
+  }
+  EXPECT_TRUE(has_error_code(run_task(versions_.read_version(version_key_)), ErrorCode::kNotFound));
+}
+
+// An empty disk accepts every record, and may get no second response from this source.
+TEST_F(CollectedRemovalTest, StaleOwnerSendsTheRemovalBeforeItsHead) {
+  const std::vector<WriteRecord> records =
+      call_from_gateway(0, GetWritesRequest{.ids = {removed_.id}}).value().records;
+  ASSERT_EQ(records.size(), 2);
+  EXPECT_TRUE(records[0].key == version_key_ && records[0].version->is_tombstone);
+  EXPECT_EQ(records[1].id, removed_.id);
+}
+
+}  // namespace
+}  // namespace dodeca
