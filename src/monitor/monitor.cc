@@ -103,7 +103,7 @@ class MonitorServer {
   void register_all_handlers() {
     server_.register_handler<GetMapRequest>(scope_, [this](GetMapRequest request) {
       return map_history_.serve_request(request, context_.changed,
-                                        [this] { return check_leader_is_known(); });
+                                        [this] { return check_map_is_current(); });
     });
     server_.register_handler<ProbeRequest>(scope_, [this](const ProbeRequest& request) {
       witness_service_.record_announcements(request.announcements);
@@ -170,10 +170,12 @@ class MonitorServer {
     co_return co_await service.handle_request(std::move(request));
   }
 
-  Status check_leader_is_known() const {
-    if (context_.raft.get_status().leader) return {};
-    return make_error(ErrorCode::kNoMajority, "monitor_id={} knows no leader at epoch={}",
-                      to_integer(options_.id), context_.map.epoch);
+  Status check_map_is_current() const {
+    const RaftStatus status = context_.raft.get_status();
+    if (status.leader && !status.lacks_committed_entries) return {};
+    return make_error(
+        ErrorCode::kNoMajority, "monitor_id={} {} at epoch={}", to_integer(options_.id),
+        status.leader ? "is behind its leader" : "knows no leader", context_.map.epoch);
   }
 
   Task<Result<GetBackupRequest::Response>> serve_backup() {
@@ -305,7 +307,8 @@ class MonitorProcess final : public Monitor {
   Status check_readiness() const override {
     const RaftStatus status = raft_->get_status();
     if (!status.leader) return make_error(ErrorCode::kNoMajority, "no leader");
-    if (!status.is_recovered) return make_error(ErrorCode::kUnavailable, "catching up");
+    if (!status.is_recovered || status.lacks_committed_entries)
+      return make_error(ErrorCode::kUnavailable, "catching up");
     return server_->check_history();
   }
 

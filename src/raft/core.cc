@@ -175,6 +175,7 @@ Status Core::follow_leader(MonitorId leader) {
 
 Status Core::handle_append_request(MonitorId source, AppendRequest request) {
   DODECA_RETURN_IF_ERROR(follow_leader(source));
+  leader_commit_index_ = request.commit_index;
   LogIndex index = request.previous.index;
   if (!log_.matches_position(request.previous)) {
     DODECA_RETURN_IF_ERROR(check_uncommitted(index));

@@ -69,6 +69,10 @@ class Core {
   LogIndex get_commit_index() const { return commit_index_; }
   LogIndex get_applied_index() const { return applied_index_; }
   bool is_recovering() const;
+  // The leader has reported committed entries that this follower has not received.
+  bool lacks_committed_entries() const {
+    return role_ == Role::kFollower && commit_index_ < leader_commit_index_;
+  }
   bool is_leader_of_term(Term term) const { return role_ == Role::kLeader && term == get_term(); }
   // This member leads, and has applied every entry of earlier terms.
   bool is_established_leader() const;
@@ -122,6 +126,7 @@ class Core {
   Role role_ = Role::kFollower;
   std::optional<MonitorId> leader_;
   LogIndex commit_index_;
+  LogIndex leader_commit_index_ = 0;  // Of the last AppendRequest.
   LogIndex applied_index_ = 0;
   std::optional<LogIndex> start_entry_index_;  // The first applied start entry of this process.
   std::deque<HeldMessage> held_messages_;

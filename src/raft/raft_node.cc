@@ -99,7 +99,8 @@ class Driver final : public RaftNode {
             .active_members = core_.get_active_voters(),
             .is_log_applied = core_.get_applied_index() == core_.get_log().get_last_index(),
             .next_round = core_.get_round() + 1,
-            .applied_index = core_.get_applied_index()};
+            .applied_index = core_.get_applied_index(),
+            .lacks_committed_entries = core_.lacks_committed_entries()};
   }
 
   std::optional<std::vector<Buffer>> list_unapplied_commands(

@@ -50,6 +50,8 @@ struct RaftStatus {
   // On the leader: the number of a heartbeat round that has not yet begun.
   std::uint64_t next_round = 0;
   std::uint64_t applied_index = 0;  // Of the last log entry that the state machine contains.
+  // It hears the leader, but does not receive its entries, so its state can be of any age.
+  bool lacks_committed_entries = false;
 };
 
 // One member of a Raft group: runs the I/O-free core on a Runtime, a Directory and RPC.

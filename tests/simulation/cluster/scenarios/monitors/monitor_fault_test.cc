@@ -92,6 +92,19 @@ TEST(StalledLeaderTest, DoesNotCountTowardALease) {
   EXPECT_FALSE(cluster.call_leader(request).value().refusal);
 }
 
+// The follower hears the leader, which stops sending entries to it after 8 unacknowledged batches.
+TEST(StalledFollowerTest, HidesNoRevocationFromItsSubscribers) {
+  ScriptedCluster cluster({.monitor_count = 3, .gateway_count = 24});
+  const std::string key = cluster.call_leader(CreateKeyRequest{1}).value().access_key;
+  cluster.set_disk_stalled(*list_followers(cluster)[0], true);
+  for (std::uint64_t request_id = 2; request_id < 14; ++request_id)
+    ASSERT_TRUE(cluster.call_leader(CreateKeyRequest{request_id}));
+  ASSERT_TRUE(cluster.call_leader(RevokeKeyRequest{key}));
+  cluster.simulator.run_for(3s);
+  for (const Machine* gateway : cluster.get_gateways())
+    EXPECT_FALSE(gateway->connection->get_map()->access_keys.contains(key)) << gateway->name;
+}
+
 TEST(MonitorRemovalTest, DoesNotCountAMonitorThatHasJustFailed) {
   ScriptedCluster cluster({});
   const MachineList followers = list_followers(cluster);
