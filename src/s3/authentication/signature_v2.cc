@@ -29,6 +29,23 @@ std::string format_string_to_sign(const S3Request& request, std::string_view pat
   return text;
 }
 
+// The signed text has the parameters decoded, so the holder of a URL could remove one by moving it
+// into the name or the value of another.
+S3Status validate_signed_parameter(const QueryParameter& parameter) {
+  bool is_ambiguous = parameter.name.find_first_of("&=") != std::string::npos;
+  std::string_view segments = parameter.value;
+  take_token(segments, '&');
+  while (!segments.empty()) {
+    std::string_view segment = take_token(segments, '&');
+    is_ambiguous |= is_signed_by_version2(take_token(segment, '='));
+  }
+  if (!is_ambiguous) return {};
+  return make_s3_error(kAccessDenied,
+                       "Signature Version 2 cannot distinguish parameter={} from several "
+                       "parameters; presign it with Signature Version 4",
+                       parameter.name);
+}
+
 std::string compute_signature(std::string_view secret, std::string_view text) {
   std::array<unsigned char, 20> hash{};
   DODECA_CHECK(HMAC(EVP_sha1(), secret.data(), static_cast<int>(secret.size()),
@@ -60,6 +77,10 @@ S3Result<Authorization> parse_authorization_v2(const S3Request& request, WallSec
          {"ServerTime", format_xml_date(now)}});
   }
   DODECA_RETURN_IF_ERROR(validate_remaining_lifetime(*expiry_time - now_s));
+  for (const QueryParameter& parameter : request.parameters) {
+    if (is_signed_by_version2(parameter.name))
+      DODECA_RETURN_IF_ERROR(validate_signed_parameter(parameter));
+  }
   return Authorization{.is_presigned = true, .access_key_id = fields.access_key_id};
 }
 

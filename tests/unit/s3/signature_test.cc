@@ -144,6 +144,24 @@ TEST_F(SignatureExampleTest, VerifiesPresignedUrlOfVersion2) {
   }
 }
 
+TEST_F(SignatureExampleTest, UrlOfVersion2CannotLoseAParameterToAnother) {
+  const auto verify_query = [&](std::string_view query, std::string_view signature) {
+    return verify_example(
+        fmt::format("GET /a?{}&AWSAccessKeyId=AKIAIOSFODNN7EXAMPLE&Expires=1175139620&Signature={} "
+                    "HTTP/1.1\nHost: johnsmith.s3.amazonaws.com\n",
+                    query, signature),
+        "", WallTime(1175139619s) - kExampleTime);
+  };
+  // All three queries have the same signed text.
+  const char* const signature = "WdTpOAACkE%2BQHi3tvTYbEffXPjY%3D";
+  EXPECT_EQ(verify_query("response-expires=0&versionId=null", signature), "");
+  EXPECT_EQ(verify_query("response-expires=0%26versionId%3Dnull", signature), "AccessDenied");
+  EXPECT_EQ(verify_query("response-expires%3D0%26versionId=null", signature), "AccessDenied");
+  EXPECT_EQ(verify_query("response-content-disposition=filename%3DQ%26A.pdf",
+                         "oaSKlOeAUfWUuxVBr%2Fz0D7cQD9M%3D"),
+            "");
+}
+
 TEST_F(SignatureExampleTest, UrlOfVersion2ForTheKeySlashDoesNotCoverItsBucket) {
   // The signed resource is "/johnsmith//".
   const auto verify_path = [&](std::string_view path) {
