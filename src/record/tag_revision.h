@@ -6,6 +6,8 @@ namespace dodeca {
 
 // The entry of the metadata that a tag revision replaces.
 inline constexpr const char* kTagSetField = "x-amz-tagging";
+// The entry with a public ACL, which no copy of the version inherits.
+inline constexpr const char* kAclField = "x-amz-acl";
 
 // No write has this id, so the tags that contain it directly follow those that contain `id`.
 inline WriteId increment_id(WriteId id) {

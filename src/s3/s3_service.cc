@@ -123,8 +123,10 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   }
   const S3Request& request = *record.request;
   if (form != nullptr) route = find_route(request);
-  Authorizer access(backend_, {request, record.http, std::move(credentials->principal),
-                               record.origin, runtime_.get_wall_time()});
+  RequestFacts facts{request, record.http, std::move(credentials->principal), record.origin,
+                     runtime_.get_wall_time()};
+  facts.set_authorization(credentials->signatures.get_authorization());
+  Authorizer access(backend_, std::move(facts));
   // A deletion of the bucket changes the map or is marked in it.
   const Epoch initial_epoch = backend_.get_map()->epoch;
   DODECA_CO_RETURN_IF_ERROR(access.authorize_route(route.value_or(nullptr)));

@@ -113,6 +113,20 @@ def test_administrator_manages_users_and_keys_without_the_cluster_secret(
     objects.verify_objects()
 
 
+def test_trust_policy_for_the_account_has_the_user_name(cluster: ObservedCluster) -> None:
+    key = convert_key(create_user(cluster, "traced", make_policy("*", "*")))
+    trust_policy = make_policy(
+        "sts:AssumeRole",
+        None,
+        Principal={"AWS": ARN_PREFIX + "root"},
+        Condition={"StringEquals": {"sts:RoleSessionName": "${aws:username}"}},
+    )
+    iam, sts = connect(cluster, "iam", key), connect(cluster, "sts", key)
+    arn = iam.create_role(RoleName="traced", AssumeRolePolicyDocument=trust_policy)["Role"]["Arn"]
+    assert capture_error(lambda: sts.assume_role(RoleArn=arn, RoleSessionName="other")) == DENIED
+    assert sts.assume_role(RoleArn=arn, RoleSessionName="traced")["Credentials"]
+
+
 def test_session_has_the_rights_of_its_role_until_its_source_key_is_revoked(
     cluster: ObservedCluster,
 ) -> None:

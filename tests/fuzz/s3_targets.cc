@@ -211,7 +211,9 @@ void run_access_policy_input(std::string_view input) {
     const s3::Verdict verdict = s3::evaluate_policy(
         *policy, {"user/a", "s3:GetObject", "arn:aws:s3:::bucket/" + source.value, source});
     source.is_known = false;
-    const s3::Verdict early = s3::evaluate_policy(*policy, {"user/a", "s3:GetObject", {}, source});
+    const s3::Verdict early = s3::evaluate_policy(
+        *policy,
+        {"user/a", "s3:GetObject", "arn:aws:s3:::bucket/", source, /*is_resource_prefix=*/true});
     DODECA_CHECK(early.allowance == s3::Match::kUnknown || early.allowance == verdict.allowance);
     DODECA_CHECK(early.denial == s3::Match::kUnknown || early.denial == verdict.denial);
   }

@@ -1,5 +1,7 @@
 #include "object/versioning/bucket_restore.h"
 
+#include "record/tag_revision.h"
+
 namespace dodeca {
 namespace {
 
@@ -61,11 +63,15 @@ Task<Result<RestoreOutcome>> BucketRestore::restore_key(const KeyPlan& plan) {
   Result<WriteRecord> source = WriteRecord{.key = {options_.bucket, latest.name}};
   if (is_object(plan.source)) source = co_await objects_->get_record(make_key(*plan.source));
   DODECA_CO_RETURN_IF_ERROR(source);
+  // The key may have been made private since, or its bucket may block public ACLs.
+  const auto original_metadata = source->version.value_or(Version()).attributes.metadata;
+  if (source->version) source->version->attributes.metadata.erase(kAclField);
   if (exists && source->version && latest.etag == plan.source->etag &&
       latest.size == plan.source->size) {
     const Result<WriteRecord> present = co_await objects_->get_record(make_key(latest));
     DODECA_CO_RETURN_IF_ERROR(present);
-    if (present->version->attributes.metadata == source->version->attributes.metadata)
+    const auto& metadata = present->version->attributes.metadata;
+    if (metadata == original_metadata || metadata == source->version->attributes.metadata)
       co_return RestoreOutcome::kUnchanged;
   }
   const RestoreOutcome outcome =

@@ -7,7 +7,12 @@
 namespace dodeca::s3 {
 namespace {
 
-// A request for `base_action` also needs `action`, if it has the header or if none is named.
+constexpr Action kGetTagsAction{"s3:GetObjectTagging", AccessLevel::kRead};
+constexpr std::string_view kBucketLockHeader = "x-amz-bucket-object-lock-enabled";
+constexpr std::string_view kBypassGovernanceHeader = "x-amz-bypass-governance-retention";
+
+// A request for `base_action` also needs `action`, if it has the effect of the header or if none is
+// named.
 struct ImpliedAction {
   std::string_view base_action;
   std::string_view header_name;
@@ -15,10 +20,12 @@ struct ImpliedAction {
 };
 
 constexpr auto kImpliedActions = std::to_array<ImpliedAction>({
-    // These reveal the ETag.
+    // These reveal the ETag, the date or the size.
     {"s3:GetObjectAttributes", "", kGetObjectAction},
     {"s3:PutObject", "if-match", kGetObjectAction},
     {"s3:DeleteObject", "if-match", kGetObjectAction},
+    {"s3:DeleteObject", "x-amz-if-match-last-modified-time", kGetObjectAction},
+    {"s3:DeleteObject", "x-amz-if-match-size", kGetObjectAction},
     {"s3:PutObject", kAclHeader, {"s3:PutObjectAcl", AccessLevel::kModify}},
     {"s3:PutObject", kTaggingHeader, {"s3:PutObjectTagging", AccessLevel::kAppend}},
     {"s3:PutObject", "x-amz-object-lock-mode", {"s3:PutObjectRetention", AccessLevel::kAppend}},
@@ -27,35 +34,48 @@ constexpr auto kImpliedActions = std::to_array<ImpliedAction>({
      {"s3:PutObjectLegalHold", AccessLevel::kAppend}},
     {"s3:CreateBucket", kAclHeader, {"s3:PutBucketAcl", AccessLevel::kModify}},
     {"s3:CreateBucket",
-     "x-amz-bucket-object-lock-enabled",
+     kBucketLockHeader,
      {"s3:PutBucketObjectLockConfiguration", AccessLevel::kModify}},
+    {"s3:CreateBucket", kBucketLockHeader, {"s3:PutBucketVersioning", AccessLevel::kModify}},
+    {"s3:CreateBucket",
+     "x-amz-object-ownership",
+     {"s3:PutBucketOwnershipControls", AccessLevel::kAppend}},
     {"s3:DeleteObject",
-     "x-amz-bypass-governance-retention",
+     kBypassGovernanceHeader,
      {"s3:BypassGovernanceRetention", AccessLevel::kModify}},
     {"s3:PutObjectRetention",
-     "x-amz-bypass-governance-retention",
+     kBypassGovernanceHeader,
      {"s3:BypassGovernanceRetention", AccessLevel::kModify}},
 });
 
-bool has_effect(const S3Request& request, std::string_view header_name) {
+// Tags can also come from a copy source, and a condition from an entry of the body.
+bool has_effect(const RequestFacts& facts, const AccessRequest& access,
+                std::string_view header_name) {
   if (header_name.empty()) return true;
-  const std::string_view value = request.find_header(header_name).value_or("");
-  if (header_name == kAclHeader) return !value.empty() && !is_private_acl(value);
-  return !value.empty() &&
-         (header_name == kTaggingHeader || !is_equal_ignoring_case(value, "false"));
+  if (header_name == kTaggingHeader) return !facts.tags.value_or("").empty();
+  if (header_name == "if-match" && access.is_conditional_entry) return true;
+  const std::optional<std::string_view> value = facts.request.find_header(header_name);
+  if (!value) return false;
+  if (header_name == kAclHeader) return !is_private_acl(*value);
+  const bool is_flag = header_name == kBucketLockHeader || header_name == kBypassGovernanceHeader;
+  return !is_flag || is_equal_ignoring_case(*value, "true");
+}
+
+bool copies_source_tags(const S3Request& request, const Route& route) {
+  constexpr std::string_view kDirectiveHeader = "x-amz-tagging-directive";
+  return std::ranges::count(route.headers, kDirectiveHeader) > 0 &&
+         request.find_header(kDirectiveHeader) != "REPLACE";
 }
 
 // A header that the operation ignores must not satisfy a condition.
 std::optional<std::string_view> find_request_tags(const S3Request& request, const Route& route) {
-  if (route.action.name == "s3:PutObjectTagging") return std::nullopt;
-  const bool keeps_source_tags = route.resource == ResourceKind::kObjectAndCopySource &&
-                                 request.find_header("x-amz-tagging-directive") != "REPLACE";
-  if (keeps_source_tags || route.action.name != kPutObjectAction.name) return "";
+  if (route.action.name == "s3:PutObjectTagging" || copies_source_tags(request, route))
+    return std::nullopt;
+  if (route.action.name != kPutObjectAction.name) return "";
   return request.find_header(kTaggingHeader).value_or("");
 }
 
-std::optional<std::string> make_resource_arn(const AccessRequest& access) {
-  if (access.is_preliminary) return std::nullopt;
+std::string make_resource_arn(const AccessRequest& access) {
   if (!access.key || access.is_listing)
     return fmt::format("{}{}", kS3ArnPrefix, access.bucket.empty() ? "*" : access.bucket.c_str());
   return fmt::format("{}{}/{}", kS3ArnPrefix, access.bucket, *access.key);
@@ -106,17 +126,14 @@ S3Status Authorizer::authorize_route(const Route* route) {
     case ResourceKind::kBucket:
       return authorize(access);
     case ResourceKind::kNewBucket:
-      access.is_preliminary = true;
-      return is_anonymous ? make_denial(access) : check_key_scope(facts_.principal.scope, access);
+      return authorize_bucket_lookup(access);
     case ResourceKind::kKeysInBody:
-      access.is_preliminary = true;
       // The body may name versions, which have an action of their own.
-      for (const auto version_id : {std::optional<std::string_view>(), {"null"}}) {
-        access.version_id = version_id;
-        if (evaluate_access(access, {}).value_or(Match::kNo) != Match::kNo) return {};
-      }
-      access.version_id.reset();
-      return authorize(access);
+      if (may_access_some_key(access.action) || may_access_some_key(access.action, "null"))
+        return {};
+      access.is_preliminary = true;
+      DODECA_RETURN_IF_ERROR(check_key_scope(facts_.principal.scope, access));
+      return make_denial(access);
     case ResourceKind::kKeyPrefix:
       access.key = request.find_parameter("prefix").value_or("");
       access.is_listing = true;
@@ -130,7 +147,9 @@ S3Status Authorizer::authorize_route(const Route* route) {
       break;
   }
   access.key = request.key;
-  DODECA_RETURN_IF_ERROR(authorize(access));
+  // While the tags are unknown, only a denial is final, and authorize_object decides.
+  DODECA_RETURN_IF_ERROR(facts_.tags ? authorize(access)
+                                     : evaluate_all_actions(access, {}).map([](Match) {}));
   S3Result<Resource> source = parse_copy_source(request);
   DODECA_RETURN_IF_ERROR(source);
   copy_source_ = std::make_unique<Resource>(std::move(*source));
@@ -146,35 +165,72 @@ S3Status Authorizer::set_request_acl(std::string acl) {
   return authorize_route(route_);
 }
 
-S3Status Authorizer::begin_object_access(const AccessRequest& access) {
-  object_access_.emplace(access);
-  const S3Result<Match> match = evaluate_access(access, {.is_unread = true});
-  is_object_undecided_ =
-      match != Match::kYes ||
-      std::ranges::count(kImpliedActions, access.action.name, &ImpliedAction::base_action) > 0;
-  if (match.value_or(Match::kNo) != Match::kNo) return {};
-  // A missing key is reported to whoever may list it.
-  if (is_read_method(facts_.request.http.method) && may_report_absence(access)) return {};
-  DODECA_RETURN_IF_ERROR(match);
-  return make_denial(access);
+// CreateBucket tells a principal that may not create the bucket that it exists, because rclone
+// creates it before every upload. So the principal must be able to learn that in another way.
+S3Status Authorizer::authorize_bucket_lookup(const AccessRequest& creation) const {
+  AccessRequest access = creation;
+  access.is_preliminary = true;
+  if (facts_.principal.is_anonymous()) return make_denial(access);
+  DODECA_RETURN_IF_ERROR(check_key_scope(facts_.principal.scope, access));
+  const AccessRequest listing{kListBucketAction, access.bucket, {}, true, true};
+  if (evaluate_access(listing, {}).value_or(Match::kNo) != Match::kNo ||
+      may_access_some_key(kPutObjectAction)) {
+    return {};
+  }
+  return authorize(creation);
 }
 
-// The bucket of a copy source, with its policy, may have entered the map since authorize_route.
+bool Authorizer::may_access_some_key(const Action& action,
+                                     std::optional<std::string_view> version_id) const {
+  const AccessRequest access{action, facts_.request.bucket, "", true, false, version_id};
+  return evaluate_access(access, {}).value_or(Match::kNo) != Match::kNo;
+}
+
+S3Status Authorizer::begin_object_access(const AccessRequest& access) {
+  object_access_.emplace(access);
+  const S3Result<Match> match = evaluate_all_actions(access, {.is_unread = true});
+  // The bucket of a copy source, with its policy, may enter the map before the source is read.
+  depends_on_object_ = match != Match::kYes || copy_source_;
+  is_object_authorized_ = !depends_on_object_;
+  // A missing key is reported to whoever may list it.
+  if (match || (is_read_method(facts_.request.http.method) && may_report_absence(access)))
+    return {};
+  return S3Failure(match.error());
+}
+
 S3Status Authorizer::authorize_object(const ObjectAttributes& attributes) {
-  if (!is_object_undecided_ && !copy_source_) return {};
-  S3Status status = authorize(*object_access_, {.metadata = &attributes.metadata});
-  is_object_undecided_ = !status;
-  return status;
+  if (!depends_on_object_) return {};
+  is_object_authorized_ = false;
+  const bool copies_tags = copies_source_tags(facts_.request, *route_);
+  if (copies_tags) {
+    const auto tags = attributes.metadata.find(kTaggingHeader);
+    facts_.tags = source_tags_ = tags == attributes.metadata.end() ? "" : tags->second;
+  }
+  DODECA_RETURN_IF_ERROR(authorize(*object_access_, {.metadata = &attributes.metadata}));
+  if (copies_tags) {
+    if (!source_tags_.empty()) DODECA_RETURN_IF_ERROR(authorize_tag_read(attributes));
+    DODECA_RETURN_IF_ERROR(authorize({route_->action, facts_.request.bucket, facts_.request.key}));
+  }
+  is_object_authorized_ = true;
+  return {};
+}
+
+S3Status Authorizer::authorize_tag_read(const ObjectAttributes& attributes) const {
+  if (!object_access_) return {};
+  AccessRequest access = *object_access_;
+  access.action = kGetTagsAction;
+  return authorize(access, {.metadata = &attributes.metadata});
 }
 
 S3Status Authorizer::authorize_result(const S3Result<HttpResponse>& result) const {
-  if (!object_access_) return {};
+  // Any later error of a copy is about its destination.
+  if (!object_access_ || (copy_source_ && is_object_authorized_)) return {};
   const S3ErrorCode code = result ? S3ErrorCode() : result.error().code;
   const bool is_absence = code.name == kNoSuchKey.name || code.name == "NoSuchVersion";
   const bool is_independent_of_object =
       code.status == 400 || code.status == 403 || code.status == 404 || code.status >= 500;
   if (is_absence ? may_report_absence(*object_access_)
-                 : !is_object_undecided_ || is_independent_of_object) {
+                 : is_object_authorized_ || is_independent_of_object) {
     return {};
   }
   return make_denial(*object_access_);
@@ -190,18 +246,26 @@ bool Authorizer::may_report_absence(const AccessRequest& access) const {
 }
 
 S3Status Authorizer::authorize(const AccessRequest& access, ObjectFacts object) const {
-  const S3Result<Match> match = evaluate_access(access, object);
+  const S3Result<Match> match = evaluate_all_actions(access, object);
   DODECA_RETURN_IF_ERROR(match);
   if (*match != Match::kYes) return make_denial(access);
-  for (const auto& [base_action, header_name, action] : kImpliedActions) {
-    if (base_action != access.action.name || !has_effect(facts_.request, header_name)) continue;
-    DODECA_RETURN_IF_ERROR(authorize({.action = action,
-                                      .bucket = access.bucket,
-                                      .key = access.key,
-                                      .version_id = access.version_id},
-                                     object));
-  }
   return {};
+}
+
+S3Result<Match> Authorizer::evaluate_all_actions(const AccessRequest& access,
+                                                 ObjectFacts object) const {
+  S3Result<Match> match = evaluate_access(access, object);
+  DODECA_RETURN_IF_ERROR(match);
+  if (*match == Match::kNo) return make_denial(access);
+  for (const auto& [base_action, header_name, action] : kImpliedActions) {
+    if (base_action != access.action.name || !has_effect(facts_, access, header_name)) continue;
+    AccessRequest implied_access = access;
+    implied_access.action = action;
+    const S3Result<Match> implied_match = evaluate_all_actions(implied_access, object);
+    DODECA_RETURN_IF_ERROR(implied_match);
+    match = std::min(*match, *implied_match);
+  }
+  return match;
 }
 
 // A denial by the scope is an error, which says more than make_denial.
@@ -217,7 +281,7 @@ S3Result<Match> Authorizer::evaluate_access(const AccessRequest& access, ObjectF
   const PolicyRequest request{
       principal.name,
       access.version_id ? get_version_action(access.action.name) : access.action.name,
-      make_resource_arn(access), conditions};
+      make_resource_arn(access), conditions, access.is_preliminary && access.key};
   Verdict verdict = *bucket_policy ? evaluate_policy((*bucket_policy)->policy, request) : Verdict();
   if (principal.is_root()) return negate_match(verdict.denial);
 
@@ -257,8 +321,7 @@ S3Failure Authorizer::make_denial(const AccessRequest& access) const {
       principal.is_anonymous() ? "the request is not signed"
                                : "the request is from " + make_iam_arn(principal.name),
       access.version_id ? get_version_action(access.action.name) : access.action.name,
-      make_resource_arn({access.action, access.bucket, access.key, false, access.is_listing})
-          .value());
+      make_resource_arn(access));
 }
 
 }  // namespace dodeca::s3

@@ -17,8 +17,11 @@ class Authorizer {
   // succeeds, and the operation must call authorize_object before it has an effect. A null `route`
   // stands for an operation that is not implemented, whose error only a key with access gets.
   S3Status authorize_route(const Route* route);
-  // For the object that the operation has read: that of the request, or its copy source.
+  // For each version or revision that the operation reads, of the request's object or of its copy
+  // source. It also decides the tags that a copy takes over.
   S3Status authorize_object(const ObjectAttributes& attributes);
+  // For a result that reveals the tags of that version.
+  S3Status authorize_tag_read(const ObjectAttributes& attributes) const;
   // For the tags in the body. Call it before authorize_object. `tags` must outlive that call.
   void set_request_tags(std::string_view tags) { facts_.tags = tags; }
   // For an ACL in the body, which must not evade a denial of the same one in x-amz-acl.
@@ -32,7 +35,12 @@ class Authorizer {
 
  private:
   S3Status authorize(const AccessRequest& access, ObjectFacts object) const;
+  S3Status authorize_bucket_lookup(const AccessRequest& creation) const;
+  bool may_access_some_key(const Action& action,
+                           std::optional<std::string_view> version_id = {}) const;
   S3Status begin_object_access(const AccessRequest& access);
+  // Includes the actions that `access` implies. Returns a denial instead of Match::kNo.
+  S3Result<Match> evaluate_all_actions(const AccessRequest& access, ObjectFacts object) const;
   S3Result<Match> evaluate_access(const AccessRequest& access, ObjectFacts object) const;
   S3Result<Match> evaluate_acls(const AccessRequest& access, ObjectFacts object) const;
   bool may_report_absence(const AccessRequest& access) const;
@@ -43,7 +51,9 @@ class Authorizer {
   const Route* route_ = nullptr;
   std::unique_ptr<Resource> copy_source_;
   std::optional<AccessRequest> object_access_;  // The subject of authorize_object.
-  bool is_object_undecided_ = false;
+  bool depends_on_object_ = false;
+  bool is_object_authorized_ = false;  // Of the last call of authorize_object.
+  std::string source_tags_;
 };
 
 // Decides an action on `resource`, an ARN. `resource_verdict` is that of the resource's own policy.

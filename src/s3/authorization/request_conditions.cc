@@ -3,7 +3,6 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "http/dates.h"
-#include "s3/authentication/signature.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -51,14 +50,23 @@ std::string_view get_authentication_type(const S3Request& request) {
   return request.is_presigned() ? "REST-QUERY-STRING" : "POST";
 }
 
-bool has_signature_version4(const S3Request& request) {
-  return request.http.find_header("authorization") ||
-         (!request.query_signature_v2 && request.find_header("x-amz-credential"));
+// Whether the value of `key` can differ between the requests that a preliminary one stands for.
+bool depends_on_resource(const ConditionKey& key) {
+  return key.id == ConditionKeyId::kListingParameter || key.id == ConditionKeyId::kVersionId ||
+         (key.id == ConditionKeyId::kHeader && key.name == "if-match");
 }
 
 }  // namespace
 
+// A form and a URL of version 2 state no payload hash.
+void RequestFacts::set_authorization(const Authorization& authorization) {
+  if (principal.is_anonymous()) return;
+  payload_hash = authorization.payload_hash.empty() ? kUnsignedPayload : authorization.payload_hash;
+  has_signature_version2 = authorization.scope.empty();
+}
+
 std::optional<ConditionValues> RequestConditions::find_values(const ConditionKey& key) const {
+  if (access_.is_preliminary && depends_on_resource(key)) return std::nullopt;
   if (key.id == ConditionKeyId::kExistingTag) {
     if (object_.is_unread) return std::nullopt;
     return object_.metadata == nullptr ? ConditionValues()
@@ -89,6 +97,9 @@ std::optional<std::string> RequestConditions::find_single_value(const ConditionK
       return std::to_string(truncate_to_seconds(facts_.time).time_since_epoch().count());
     case kHeader:
       if (facts_.body_acl && key.name == kAclHeader) return facts_.body_acl;
+      if (access_.entry_etag && key.name == "if-match") return Value(access_.entry_etag);
+      if (!facts_.payload_hash.empty() && key.name == "x-amz-content-sha256")
+        return Value(facts_.payload_hash);
       return find_normalized_header(facts_, key.name);
     case kListingParameter:
       if (!access_.is_listing) return std::nullopt;
@@ -102,7 +113,7 @@ std::optional<std::string> RequestConditions::find_single_value(const ConditionK
     case kSecureTransport:
       return facts_.origin.is_encrypted ? "true" : "false";
     case kSignatureVersion:
-      return select_if_signed(has_signature_version4(request) ? kSignatureAlgorithm : "AWS");
+      return select_if_signed(facts_.has_signature_version2 ? "AWS" : kSignatureAlgorithm);
     case kSourceIp:
       return format_ip_address(facts_.origin.address);
     case kStsParameter:

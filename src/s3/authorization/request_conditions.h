@@ -1,5 +1,6 @@
 #pragma once
 
+#include "s3/authentication/signature.h"
 #include "s3/authorization/access_request.h"
 #include "s3/authorization/principal.h"
 #include "s3/request/object_metadata.h"
@@ -9,12 +10,19 @@ namespace dodeca::s3 {
 
 // What holds for all the decisions on one HTTP request.
 struct RequestFacts {
+  // Sets payload_hash and has_signature_version2.
+  void set_authorization(const Authorization& authorization);
+
   const S3Request& request;
   const HttpRequest& http;  // As it was sent. It differs from request.http for a form.
   Principal principal;
   RequestOrigin origin;
   WallTime time;
-  // The tags that it sets, in the form of x-amz-tagging. Absent while they are in an unread body.
+  // What the signature covers, whatever the headers state. Empty for an unsigned request.
+  std::string_view payload_hash;
+  bool has_signature_version2 = false;
+  // The tags that it sets, in the form of x-amz-tagging. Absent while they are in an unread body or
+  // copy source.
   std::optional<std::string_view> tags = "";
   std::optional<std::string> body_acl;  // Stands for x-amz-acl.
 };

@@ -40,7 +40,7 @@ S3Status IdentityContext::authorize(std::string_view identity, const Policy* tru
   return make_s3_error(
       kAccessDenied,
       "the request is from {}, and the policies do not allow action={} on resource={}",
-      make_iam_arn(principal.name), action, *request.resource);
+      make_iam_arn(principal.name), action, request.resource);
 }
 
 }  // namespace dodeca::s3

@@ -10,15 +10,6 @@
 
 namespace dodeca::s3 {
 
-// A truth value. kUnknown depends on data that has not been read yet. In this order, std::min is
-// the conjunction and std::max the disjunction.
-enum class Match { kNo, kUnknown, kYes };
-
-inline Match make_match(bool value) { return value ? Match::kYes : Match::kNo; }
-inline Match negate_match(Match match) {
-  return match == Match::kUnknown ? match : make_match(match == Match::kNo);
-}
-
 enum class ConditionKeyId {
   kAuthType,
   kCopySource,

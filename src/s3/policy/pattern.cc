@@ -73,9 +73,26 @@ Result<Pattern> Pattern::parse(std::string_view text, PatternSyntax syntax) {
 
 bool Pattern::matches(std::string_view text, std::string_view user_name) const {
   if (symbols_.find(kUserName) == symbols_.npos) return match_symbols(symbols_, text);
-  return !user_name.empty() &&
-         match_symbols(boost::replace_all_copy(symbols_, std::string(1, kUserName), user_name),
-                       text);
+  return !user_name.empty() && match_symbols(expand_user_name(user_name), text);
+}
+
+Match Pattern::match_prefix(std::string_view prefix, std::string_view user_name) const {
+  if (user_name.empty() && symbols_.find(kUserName) != symbols_.npos) return Match::kNo;
+  const std::string symbols = expand_user_name(user_name);
+  if (symbols.ends_with(kAnyText) && match_symbols(symbols, prefix)) return Match::kYes;
+  for (const char symbol : symbols) {
+    if (prefix.empty() || symbol == kAnyText) return Match::kUnknown;
+    if (symbol == kAnyCharacter) {
+      remove_first_character(prefix);
+    } else if (!consume_prefix(prefix, {&symbol, 1})) {
+      break;
+    }
+  }
+  return Match::kNo;
+}
+
+std::string Pattern::expand_user_name(std::string_view user_name) const {
+  return boost::replace_all_copy(symbols_, std::string(1, kUserName), user_name);
 }
 
 bool Pattern::is_literal() const {

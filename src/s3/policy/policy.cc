@@ -22,6 +22,17 @@ bool matches_principal(const Statement& statement, std::string_view principal) {
   });
 }
 
+Match match_resource(const PolicyElement<Pattern>& resources, const PolicyRequest& request) {
+  Match match = Match::kNo;
+  for (const Pattern& arn : resources.entries) {
+    match = std::max(match, request.is_resource_prefix
+                                ? arn.match_prefix(request.resource, request.user_name)
+                                : make_match(arn.matches(request.resource, request.user_name)));
+    if (match == Match::kYes) break;
+  }
+  return resources.is_negated ? negate_match(match) : match;
+}
+
 Match match_statement(const Statement& statement, const PolicyRequest& request,
                       std::string_view lowercase_action) {
   const auto matches_action = [&](const Pattern& name) { return name.matches(lowercase_action); };
@@ -29,16 +40,10 @@ Match match_statement(const Statement& statement, const PolicyRequest& request,
       !matches_element(statement.actions, matches_action)) {
     return Match::kNo;
   }
-  const std::string_view user_name = get_user_name(request.principal);
-  const auto matches_resource = [&](const Pattern& arn) {
-    return arn.matches(*request.resource, user_name);
-  };
-  Match match = request.resource
-                    ? make_match(matches_element(statement.resources, matches_resource))
-                    : Match::kUnknown;
+  Match match = match_resource(statement.resources, request);
   for (const Condition& condition : statement.conditions) {
     if (match == Match::kNo) break;
-    match = std::min(match, condition.evaluate(request.conditions, user_name));
+    match = std::min(match, condition.evaluate(request.conditions, request.user_name));
   }
   return match;
 }

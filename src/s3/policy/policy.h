@@ -38,11 +38,17 @@ struct Policy {
   bool is_public = false;
 };
 
+// Returns the NAME of "user/NAME", and nothing for another principal.
+std::string_view get_user_name(std::string_view principal);
+
 struct PolicyRequest {
   std::string_view principal;  // Empty for an anonymous request.
   std::string_view action;
-  std::optional<std::string> resource;  // An ARN. Absent if it is not known yet.
+  std::string resource;  // An ARN.
   const ConditionSource& conditions;
+  bool is_resource_prefix = false;  // The rest of the ARN is not known yet.
+  // The value of ${aws:username}, also if `principal` is later replaced by its account.
+  std::string_view user_name = get_user_name(principal);
 };
 
 // Whether a statement allows a request, and whether one denies it.
@@ -55,7 +61,5 @@ Verdict evaluate_policy(const Policy& policy, const PolicyRequest& request);
 
 // Returns the rest of an IAM ARN of this cluster. The account may be omitted.
 std::optional<std::string_view> parse_iam_arn(std::string_view arn);
-// Returns the NAME of "user/NAME", and nothing for another principal.
-std::string_view get_user_name(std::string_view principal);
 
 }  // namespace dodeca::s3

@@ -17,7 +17,7 @@ using Metadata = decltype(ObjectAttributes::metadata);
 
 inline constexpr std::string_view kUserMetadataPrefix = "x-amz-meta-";
 inline constexpr const char* kTaggingHeader = kTagSetField;
-inline constexpr const char* kAclHeader = "x-amz-acl";
+inline constexpr const char* kAclHeader = kAclField;
 // The digests of the part lists that a repetition of the object's completion may have.
 inline constexpr const char* kPartListField = "part-list";
 // Present if the client had closed its connection before the upload was stored.

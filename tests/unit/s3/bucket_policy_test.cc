@@ -160,6 +160,87 @@ TEST_F(BucketPolicyTest, ConditionOnTagsAppliesToTheVersionThatIsRead) {
   EXPECT_EQ(get_anonymous_outcome({"GET", "/bucket/public/a"}), kDenied);
 }
 
+TEST_F(BucketPolicyTest, EachVersionThatAGetOpensIsAuthorized) {
+  put_policy({make_statement("Allow", "s3:GetObject", "bucket/*",
+                             R"("StringEquals": {"s3:ExistingObjectTag/state": "released"})")});
+  for (const Request& request :
+       {Request{"GET", "/bucket/b?partNumber=1"},
+        Request{"GET", "/bucket/b", {{"range", "bytes=0-0"}, {"if-range", "\"other\""}}}}) {
+    put_object("b", "open", {{"x-amz-tagging", "state=released"}});
+    int open_count = 0;
+    const auto replace_before_second_open = [&]() -> Task<> {
+      if (++open_count != 2) co_return;
+      const auto writer = backend_.get_object_client().begin_write(
+          {backend_.committed_map.buckets.at("bucket").id, "b"});
+      EXPECT_TRUE(co_await writer->append(Buffer::copy_from("secret")));
+      EXPECT_TRUE(co_await writer->commit({}));
+    };
+    backend_.before_object_operation = std::ref(replace_before_second_open);
+    EXPECT_EQ(get_anonymous_outcome(request), kDenied) << request.target;
+    EXPECT_EQ(open_count, 2);
+    backend_.before_object_operation = nullptr;
+  }
+}
+
+TEST_F(BucketPolicyTest, ConditionOnRequestTagsAppliesToThoseThatACopyTakesOver) {
+  const char* const condition = R"("StringEquals": {"s3:RequestObjectTag/state": "released"})";
+  put_policy({make_statement("Deny", "s3:PutObject", "bucket/denied", condition),
+              make_statement("Allow", "s3:PutObject*", "bucket/required", condition),
+              make_statement("Allow", "s3:GetObject*", "bucket/*")});
+  const Headers released{{"x-amz-copy-source", "bucket/public/a"}};
+  const Headers draft{{"x-amz-copy-source", "bucket/private/a"}};
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/denied", released}), kDenied);
+  EXPECT_EQ(get_content("denied"), "404 NoSuchKey");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/denied", draft}), "200");
+  EXPECT_EQ(get_anonymous_outcome({"PUT", "/bucket/required", draft}), kDenied);
+  EXPECT_EQ(get_anonymous_outcome({"PUT", "/bucket/required", released}), "200");
+}
+
+TEST_F(BucketPolicyTest, CopyReportsItsMissingDestinationWithoutTheRightToListItsSource) {
+  put_policy({make_statement("Allow", "s3:*Object*", "bucket/*")});
+  EXPECT_EQ(
+      get_anonymous_outcome(
+          {"PUT", "/bucket/b", {{"x-amz-copy-source", "bucket/public/a"}, {"if-match", "0"}}}),
+      "404 NoSuchKey");
+}
+
+TEST_F(BucketPolicyTest, TagCountNeedsTheRightToReadTags) {
+  put_policy({make_statement("Allow", "s3:GetObject", "bucket/*"),
+              make_statement("Allow", "s3:GetObjectTagging", "bucket/public/*")});
+  EXPECT_EQ(send_anonymous({"GET", "/bucket/public/a"}).headers.count("x-amz-tagging-count"), 1U);
+  EXPECT_EQ(send_anonymous({"GET", "/bucket/private/a"}).headers.count("x-amz-tagging-count"), 0U);
+}
+
+TEST_F(BucketPolicyTest, EtagOfABatchEntryStandsForIfMatch) {
+  put_policy({make_statement("Deny", "s3:DeleteObject*", "bucket/*",
+                             R"("Null": {"s3:if-match": "true"})")});
+  const Response response =
+      send_request({"POST",
+                    "/bucket?delete=",
+                    {},
+                    "<Delete><Object><Key>private/a</Key></Object>"
+                    "<Object><Key>public/a</Key><ETag>*</ETag></Object></Delete>"});
+  EXPECT_THAT(response.select_texts("//Error/Key"), ElementsAre("private/a"));
+  EXPECT_THAT(response.select_texts("//Deleted/Key"), ElementsAre("public/a"));
+}
+
+TEST_F(BucketPolicyTest, ConditionOnThePayloadHashAppliesToWhatIsSigned) {
+  put_policy(
+      {make_statement("Deny", "s3:PutObject", "bucket/*",
+                      R"("StringEquals": {"s3:x-amz-content-sha256": "UNSIGNED-PAYLOAD"})")});
+  // The holder of the URL can add this header, which is that of an empty body.
+  for (const char* header :
+       {"",
+        "x-amz-content-sha256: "
+        "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855\r\n"}) {
+    EXPECT_EQ(send_raw(format_presigned_header({"PUT", "/bucket/b"}) + header +
+                       "content-length: 0\r\n\r\n")
+                  .get_outcome(),
+              kDenied);
+  }
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/b"}), "200");
+}
+
 TEST_F(BucketPolicyTest, ConditionOnAHeaderCoversItsOtherForms) {
   put_policy(
       {make_statement("Deny", "s3:Put*", "*", R"("StringLike": {"s3:x-amz-acl": "public*"})"),

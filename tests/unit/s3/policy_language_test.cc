@@ -55,6 +55,19 @@ TEST(PatternTest, MatchesWildcardsAndVariables) {
   EXPECT_FALSE(Pattern::parse("a/${aws:username}*", {.has_variables = true})->matches("a/b"));
 }
 
+TEST(PatternTest, MatchesAllOrSomeOrNoTextsWithAPrefix) {
+  using enum Match;
+  const std::map<std::string, Match> cases = {
+      {"*", kYes},          {"a?n/*", kYes},  {"${aws:username}*", kYes},
+      {"ann/a*", kUnknown}, {"*b", kUnknown}, {"ann/?", kUnknown},
+      {"ann", kNo},         {"anna/*", kNo},  {"b*", kNo}};
+  for (const auto& [pattern, expected_match] : cases) {
+    EXPECT_EQ(Pattern::parse(pattern, {.has_variables = true})->match_prefix("ann/", "ann"),
+              expected_match)
+        << pattern;
+  }
+}
+
 TEST(PolicyParserTest, RefusesWhatItWouldNotHonor) {
   const auto make_statement = [](std::string_view members) {
     return make_policy(fmt::format(R"("Effect": "Deny", {})", members));

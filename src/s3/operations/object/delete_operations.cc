@@ -198,10 +198,13 @@ OperationTask delete_objects(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(batch);
   for (BatchEntry& deletion : batch->deletions) {
     if (!deletion.status) continue;
-    deletion.status = context.access.authorize({.action = kDeleteObjectAction,
-                                                .bucket = context.request.bucket,
-                                                .key = deletion.key,
-                                                .version_id = deletion.version_id});
+    deletion.status =
+        context.access.authorize({.action = kDeleteObjectAction,
+                                  .bucket = context.request.bucket,
+                                  .key = deletion.key,
+                                  .version_id = deletion.version_id,
+                                  .is_conditional_entry = !deletion.conditions.empty(),
+                                  .entry_etag = deletion.conditions.etag});
   }
   for (const BatchEntry& deletion : batch->deletions) {
     if (deletion.status && deletion.version_id) ++batch->remaining_version_counts[deletion.key];

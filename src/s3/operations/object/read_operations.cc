@@ -125,7 +125,8 @@ S3Result<HttpResponse> describe_object(OperationContext& context, const WriteRec
       add_checksum_headers(*checksum, response);
     }
   }
-  if (const std::size_t tag_count = get_tags(attributes.metadata).size(); tag_count > 0) {
+  if (const std::size_t tag_count = get_tags(attributes.metadata).size();
+      tag_count > 0 && context.access.authorize_tag_read(attributes)) {
     response.add_header("x-amz-tagging-count", std::to_string(tag_count));
   }
   return response;
