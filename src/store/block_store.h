@@ -2,6 +2,7 @@
 
 // The blocks of a store. store/store.h has the rules that all operations share.
 
+#include "codec/layout.h"
 #include "codec/stored_block.h"
 #include "common/work_class.h"
 #include "record/unlinked_blob.h"
@@ -11,7 +12,7 @@
 
 namespace dodeca {
 
-using RowFlags = std::vector<bool>;  // One element for each row of a blob.
+using RowFlags = std::vector<bool>;  // One element for each row of a range.
 
 struct PutBlocksOptions {
   WriteOptions write;
@@ -56,11 +57,21 @@ class BlockStore {
   virtual Task<Result<std::vector<std::vector<Block>>>> read_block_ranges(
       ShardId shard, std::vector<BlobRows> ranges, WorkClass work_class, TimePoint deadline) = 0;
 
-  // Returns for each row of `blobs` whether its block was present, intact and in a linked file. It
+  // Returns for each row of `ranges` whether its block was present, intact and in a linked file. It
   // reads the disk in its own order, not the page cache, and quarantines damaged blocks. It also
   // starts the rewrite of a segment that another program has unlinked.
-  virtual Task<Result<std::vector<RowFlags>>> verify_blobs(ShardId shard,
-                                                           std::vector<BlobReference> blobs) = 0;
+  virtual Task<Result<std::vector<RowFlags>>> verify_block_ranges(ShardId shard,
+                                                                  std::vector<BlobRows> ranges,
+                                                                  WorkClass work_class) = 0;
+  // The same for all rows of `blobs`, as maintenance.
+  Task<Result<std::vector<RowFlags>>> verify_blobs(ShardId shard,
+                                                   const std::vector<BlobReference>& blobs) {
+    std::vector<BlobRows> ranges;
+    ranges.reserve(blobs.size());
+    for (const BlobReference& blob : blobs)
+      ranges.push_back({blob.id, 0, get_row_count(blob.size)});
+    return verify_block_ranges(shard, std::move(ranges), WorkClass::kMaintenance);
+  }
   // After a start with a missing or truncated segment, the store searches its index for the lost
   // blocks in the background. Until that has passed `group`, its incomplete writes are not all
   // listed or counted, and each block that may be lost is reported as absent.

@@ -81,8 +81,9 @@ class SegmentStore final : public Store, private LogListener {
                                                                   std::vector<BlobRows> ranges,
                                                                   WorkClass work_class,
                                                                   TimePoint deadline) override;
-  Task<Result<std::vector<RowFlags>>> verify_blobs(ShardId shard,
-                                                   std::vector<BlobReference> blobs) override;
+  Task<Result<std::vector<RowFlags>>> verify_block_ranges(ShardId shard,
+                                                          std::vector<BlobRows> ranges,
+                                                          WorkClass work_class) override;
   Task<Result<std::uint64_t>> scrub_next_range(ScrubCursor& cursor, std::uint64_t size) override;
   Task<> wait_for_damage_scan(GroupId group) override;
   bool has_discarded_rows(ShardId shard, const BlobId& blob) override;

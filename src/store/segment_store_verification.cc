@@ -26,14 +26,14 @@ struct BlobExtent {
 // Reads the sorted `extents` in long runs, and returns those that may be damaged: the failure of a
 // run's read can belong to another extent.
 Task<Result<std::vector<BlobExtent>>> find_suspect_extents(StoreContext& context,
-                                                           std::span<const BlobExtent> extents) {
+                                                           std::span<const BlobExtent> extents,
+                                                           WorkClass work_class) {
   std::vector<BlobExtent> suspects;
   while (!extents.empty()) {
     const std::span<const BlobExtent> run = take_extent_run(extents, kMaxGapSize);
     extents = extents.subspan(run.size());
     const Extent& first = run.front().extent;
-    const auto turn =
-        co_await context.get_time_budget(first.segment).acquire_turn(WorkClass::kMaintenance);
+    const auto turn = co_await context.get_time_budget(first.segment).acquire_turn(work_class);
     const Result<Buffer> result = co_await context.read_range(
         first.segment, first.offset, run.back().get_end_offset() - first.offset,
         ReadMode::kUncached);
@@ -112,7 +112,7 @@ Task<Result<bool>> verify_cold_entries(StoreContext& context, SegmentId segment,
   const std::uint64_t next_offset = entry != entries.end()
                                         ? entry->extent.offset
                                         : context.tables.segments.get_value(segment).size;
-  const auto suspects = co_await find_suspect_extents(context, extents);
+  const auto suspects = co_await find_suspect_extents(context, extents, WorkClass::kMaintenance);
   DODECA_CO_RETURN_IF_ERROR(suspects);
   for (const BlobExtent& item : *suspects)
     DODECA_CO_RETURN_IF_ERROR(co_await confirm_damage(context, item.shard, item.blob, item.extent));
@@ -138,25 +138,31 @@ Task<std::uint64_t> verify_index_rows(IndexTables& tables, std::string& key) {
 
 }  // namespace
 
-Task<Result<std::vector<RowFlags>>> SegmentStore::verify_blobs(ShardId shard,
-                                                               std::vector<BlobReference> blobs) {
+Task<Result<std::vector<RowFlags>>> SegmentStore::verify_block_ranges(ShardId shard,
+                                                                      std::vector<BlobRows> ranges,
+                                                                      WorkClass work_class) {
   std::vector<BlobExtent> extents;
   std::vector<PinnedExtents> pins;
   std::vector<RowFlags> results;
-  const auto set_row_flags = [&](const BlobExtent& item, bool is_intact) {
-    RowFlags& flags = results[item.blob_index];
-    const RowRun rows = item.extent.rows;
-    for (RowIndex row = rows.first_row; row < rows.get_end_row(); ++row) flags.at(row) = is_intact;
+  const auto set_row_flag = [&](const BlobExtent& item, RowIndex row, bool is_intact) {
+    results[item.blob_index].at(row - ranges[item.blob_index].first_row) = is_intact;
   };
-  for (std::size_t index = 0; index < blobs.size(); ++index) {
+  const auto set_row_flags = [&](const BlobExtent& item, bool is_intact) {
+    const RowRun rows = item.extent.rows;
+    for (RowIndex row = rows.first_row; row < rows.get_end_row(); ++row)
+      set_row_flag(item, row, is_intact);
+  };
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    const BlobRows& range = ranges[index];
     if (index % kRowsPerStep == kRowsPerStep - 1) co_await context_.runtime.yield_to_event_loop();
-    const auto stored_extents = co_await tables_.run_step(
-        [&] { return begin_read(shard, blobs[index].id, 0, get_row_count(blobs[index].size)); });
+    const auto stored_extents = co_await tables_.run_step([&] {
+      return begin_read(shard, range.blob, range.first_row, range.row_count, range.skips_renewal);
+    });
     DODECA_CO_RETURN_IF_ERROR(stored_extents);
     pins.push_back(context_.retained_blobs.pin_extents(*stored_extents));
-    results.emplace_back(get_row_count(blobs[index].size));
+    results.emplace_back(range.row_count);
     for (const Extent& extent : *stored_extents) {
-      const BlobExtent item{index, shard, blobs[index].id, extent};
+      const BlobExtent item{index, shard, range.blob, extent};
       append_slices(extents, item);
       if (!extent.is_quarantined) set_row_flags(item, true);
     }
@@ -164,14 +170,14 @@ Task<Result<std::vector<RowFlags>>> SegmentStore::verify_blobs(ShardId shard,
   std::ranges::sort(extents, {}, [](const BlobExtent& item) {
     return std::pair(item.extent.segment, item.extent.offset);
   });
-  const auto suspects = co_await find_suspect_extents(context_, extents);
+  const auto suspects = co_await find_suspect_extents(context_, extents, work_class);
   DODECA_CO_RETURN_IF_ERROR(suspects);
   for (const BlobExtent& item : *suspects) {
     const auto blocks =
         co_await context_.read_extents(shard, item.blob, {item.extent}, ReadMode::kUncached);
     DODECA_CO_RETURN_IF_ERROR(blocks);
     if (!item.extent.is_quarantined) set_row_flags(item, false);
-    for (const Block& block : *blocks) results[item.blob_index].at(block.row) = true;
+    for (const Block& block : *blocks) set_row_flag(item, block.row, true);
   }
   SegmentId segment{};
   Result<bool> is_unlinked = false;

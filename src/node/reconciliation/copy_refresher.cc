@@ -3,7 +3,6 @@
 #include "common/log.h"
 #include "common/rare_path.h"
 #include "map/admission.h"
-#include "node/reconciliation/piece_verification.h"
 #include "runtime/work_scheduler.h"
 
 namespace dodeca {
@@ -21,25 +20,23 @@ Task<> CopyRefresher::run_refreshes(ShardState& shard, const std::function<void(
   while (true) {
     co_await runtime_.sleep_for(kCopyLifetime);
     shard.expire_copy();
-    std::optional<WriteId> first_copied_id;
     Status status;
     do {
       co_await runtime_.sleep_for(kPollInterval);
-      status = co_await copy_backlog(shard, first_copied_id);
+      status = co_await copy_backlog(shard);
     } while (has_error_code(status, ErrorCode::kStaleEpoch));
     // The remainder after the switch has what a failed refresh has left.
     if (!status)
       log_debug("refresh of group={}: {}", to_integer(shard.id.group), status.error().message);
-    while (first_copied_id &&
-           !co_await read_back_shard(runtime_, store_, shard.id, *first_copied_id))
+    while (
+        !co_await repairer_.get_verifier().verify_pending_rows(shard.id, WorkClass::kMaintenance))
       co_await runtime_.sleep_for(kRetryDelay);
     shard.finish_copy();
     observer();
   }
 }
 
-Task<Status> CopyRefresher::copy_backlog(ShardState& shard,
-                                         std::optional<WriteId>& first_copied_id) {
+Task<Status> CopyRefresher::copy_backlog(ShardState& shard) {
   if (!can_switch_to_destination(*connection_.get_map(), shard.id))
     co_return make_error(ErrorCode::kStaleEpoch, "the map holds the switch");
   const std::shared_ptr<Progress> progress = join_progress();
@@ -50,7 +47,7 @@ Task<Status> CopyRefresher::copy_backlog(ShardState& shard,
         co_await puller_.pull_from_all(shard.id, SlotSet::make_single(shard.id.slot)));
     const Result<Backlog> backlog = co_await measure_backlog(shard.id);
     DODECA_CO_RETURN_IF_ERROR(backlog);
-    if (!backlog->first_id) co_return {};
+    if (backlog->is_empty) co_return {};
     if (duration == kCopyLifetime) {
       progress->initial_backlog_bytes += backlog->byte_count;
     } else {
@@ -64,7 +61,6 @@ Task<Status> CopyRefresher::copy_backlog(ShardState& shard,
       co_return {};
     }
     count_rare_path("a held copy is refreshed");
-    first_copied_id = std::min(first_copied_id.value_or(*backlog->first_id), *backlog->first_id);
     const TimePoint start_time = runtime_.get_time();
     const Status status =
         co_await repairer_.repair_shard(shard, {start_time}, start_time + duration);
@@ -80,7 +76,7 @@ Task<Result<CopyRefresher::Backlog>> CopyRefresher::measure_backlog(ShardId shar
         [&] { return store_.list_incomplete_writes(shard, cursor, kListPageSize); });
     DODECA_CO_RETURN_IF_ERROR(ids);
     for (const WriteId& id : *ids) {
-      if (!backlog.first_id) backlog.first_id = id;
+      backlog.is_empty = false;
       const auto write = co_await store_.fetch_write(shard, id);
       DODECA_CO_RETURN_IF_ERROR(write);
       if (!*write) continue;

@@ -30,11 +30,10 @@ class CopyRefresher {
   };
   struct Backlog {
     std::uint64_t byte_count = 0;
-    std::optional<WriteId> first_id;
+    bool is_empty = true;
   };
 
-  // Lowers `first_copied_id` to the first write of which it may have copied a block.
-  Task<Status> copy_backlog(ShardState& shard, std::optional<WriteId>& first_copied_id);
+  Task<Status> copy_backlog(ShardState& shard);
   Task<Result<Backlog>> measure_backlog(ShardId shard);
   std::shared_ptr<Progress> join_progress();
   bool is_converging(const Progress& progress) const;

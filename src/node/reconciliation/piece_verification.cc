@@ -78,7 +78,7 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
     }
   }
   // One call for the page, so that the store can read in the order of the disk.
-  const auto results = co_await store.verify_blobs(shard, std::move(blobs));
+  const auto results = co_await store.verify_blobs(shard, blobs);
   DODECA_CO_RETURN_IF_ERROR(results);
   auto result = results->begin();
   for (const WriteRecord& record : records) {
@@ -101,15 +101,6 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
     }
   }
   co_return response;
-}
-
-Task<Status> read_back_shard(Runtime& runtime, Store& store, ShardId shard, WriteId first_id) {
-  for (std::optional<WriteId> cursor = first_id; cursor;) {
-    const auto page = co_await verify_shard_page(runtime, store, shard, *cursor, 0s);
-    DODECA_CO_RETURN_IF_ERROR(page);
-    cursor = page->next_cursor;
-  }
-  co_return {};
 }
 
 }  // namespace dodeca

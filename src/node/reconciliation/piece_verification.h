@@ -16,7 +16,4 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
                                               WriteId first_id, Duration arrival_timeout,
                                               bool lists_objects = false);
 
-// Reads the pieces of the versions from `first_id` on. The store discards the corrupt blocks.
-Task<Status> read_back_shard(Runtime& runtime, Store& store, ShardId shard, WriteId first_id);
-
 }  // namespace dodeca

@@ -7,7 +7,6 @@
 #include "map/slot_holders.h"
 #include "node/background/garbage_collector.h"
 #include "node/reconciliation/digest_exchange.h"
-#include "node/reconciliation/piece_verification.h"
 #include "node/reconciliation/staggering.h"
 
 namespace dodeca {
@@ -171,17 +170,24 @@ Task<Status> Reconciler::run_catch_up_pass(ShardState& shard) {
   DODECA_CO_RETURN_IF_ERROR(co_await table_.persist_placement(shard));
   const Epoch epoch = connection_.get_map()->epoch;
   if (connection_.get_map()->header.placement_state == PlacementState::kActive) {
+    CopyVerifier& verifier = repairer_.get_verifier();
     DODECA_CO_RETURN_IF_ERROR(
         co_await discard_unmarked_records(connection_, store_, table_, puller_, shard));
     DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_for_sync(shard.id));
     DODECA_CO_RETURN_IF_ERROR(co_await advance_marks(shard, /*is_filled=*/false));
     shard.finish_sync();
+    if (!list_former_owners(connection_.get_map()->get_group(shard.id.group), shard.id.slot)
+             .empty())
+      DODECA_CO_RETURN_IF_ERROR(co_await verifier.verify_shard(shard.id, WorkClass::kRepair));
     DODECA_CO_RETURN_IF_ERROR(co_await repairer_.copy_unlinked_blobs(shard.id));
+    DODECA_CO_RETURN_IF_ERROR(co_await verifier.verify_pending_rows(shard.id, WorkClass::kRepair));
     // The start of the catch-up has voided the older proofs, and a retry keeps those made since.
     DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, {.staged = TimePoint::min()}));
     if (shard.skipped_writes.has_versions()) {
       DODECA_CO_RETURN_IF_ERROR(co_await confirm_lost_versions(shard));
     }
+    // A repair for a waiting client reads nothing back.
+    DODECA_CO_RETURN_IF_ERROR(co_await verifier.verify_pending_rows(shard.id, WorkClass::kRepair));
   }
   DODECA_CO_RETURN_IF_ERROR(co_await advance_marks(shard, /*is_filled=*/true));
   if (!shard.is_synced()) shard.finish_sync();
@@ -227,11 +233,12 @@ Task<Status> Reconciler::run_copy_pass(ShardState& shard) {
       co_await discard_unmarked_records(connection_, store_, table_, puller_, shard));
   DODECA_CO_RETURN_IF_ERROR(
       co_await puller_.pull_from_all(shard.id, SlotSet::make_single(shard.id.slot)));
+  CopyVerifier& verifier = repairer_.get_verifier();
+  verifier.mark_shard_pending(shard.id);
   DODECA_CO_RETURN_IF_ERROR(co_await repairer_.repair_shard(shard, {runtime_.get_time()}));
-  // Reads the copy back. What this discards, and what the source lacked, is fetched after the
-  // switch.
-  DODECA_CO_RETURN_IF_ERROR(co_await read_back_shard(runtime_, store_, shard.id, WriteId{}));
   DODECA_CO_RETURN_IF_ERROR(co_await repairer_.copy_unlinked_blobs(shard.id));
+  // What this quarantines, and what the source lacked, is fetched after the switch.
+  DODECA_CO_RETURN_IF_ERROR(co_await verifier.verify_shard(shard.id, WorkClass::kMaintenance));
   shard.finish_copy();
   log_info("copied group={} slot={}: ready to switch at epoch={}", to_integer(shard.id.group),
            shard.id.slot, connection_.get_map()->epoch);

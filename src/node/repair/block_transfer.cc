@@ -1,6 +1,7 @@
 #include "node/repair/block_transfer.h"
 
 #include "codec/layout.h"
+#include "map/slot_holders.h"
 #include "node/repair/piece_decoder.h"
 #include "runtime/work_scheduler.h"
 
@@ -175,6 +176,12 @@ Task<> BlockTransfer::store_range(BlockRange range, Result<std::vector<Block>> b
   Semaphore::Permit permit;
   if (kind_ != TransferKind::kAwaitedWrite)
     permit = co_await context_.budget.acquire_write(range.get_byte_count());
+  const PlacementGroup& group = context_.connection.get_map()->get_group(shard_.group);
+  if (kind_ != TransferKind::kSupersededBlobs &&
+      (cause == RepairCause::kMoveCopy || !list_former_owners(group, shard_.slot).empty())) {
+    context_.verifier.add_pending_rows(
+        shard_, {range.blob.id, range.first_row, range.row_count, /*skips_renewal=*/true});
+  }
   const Result<std::uint64_t> written_bytes = co_await store_.put_blocks(
       shard_, range.blob.id, std::move(*blocks),
       {.write = make_background_write(),

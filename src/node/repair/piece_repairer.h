@@ -26,6 +26,7 @@ class PieceRepairer {
   // Repairs a write that a client waits for, ignoring the budgets. Returns whether it is complete.
   Task<Result<bool>> repair_write_now(ShardId shard, WriteRecord record);
 
+  CopyVerifier& get_verifier() { return context_.verifier; }
   void set_budgets(const HeartbeatResponse& response) { context_.budget.set_rates(response); }
   const TrafficCounters& get_traffic() const { return context_.traffic; }
   // Returns when a move from `source` last stored a block here, or TimePoint::min().

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/repair/copy_verifier.h"
 #include "node/repair/repair_budget.h"
 
 namespace dodeca {
@@ -15,6 +16,7 @@ struct RepairContext {
   ShardTable& table;
   Runtime& runtime = connection.get_runtime();
   RepairBudget budget{runtime};
+  CopyVerifier verifier{runtime, store};
   TrafficCounters traffic;
   std::map<NodeId, TimePoint> copy_times_by_source;  // When a move last stored a block of each.
 };

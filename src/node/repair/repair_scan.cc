@@ -7,26 +7,6 @@ namespace {
 
 constexpr std::size_t kListPageSize = 256;
 
-// Fails if the disk returns a damaged block of one of `ids`, whose write is then incomplete again.
-Task<Status> read_back_writes(Store& store, ShardId shard, std::vector<WriteId> ids) {
-  std::vector<BlobReference> blobs;
-  for (const WriteId& id : ids) {
-    const auto write = co_await store.fetch_write(shard, id);
-    DODECA_CO_RETURN_IF_ERROR(write);
-    if (*write) std::ranges::copy((*write)->record.blobs, std::back_inserter(blobs));
-  }
-  DODECA_CO_RETURN_IF_ERROR(co_await store.verify_blobs(shard, std::move(blobs)));
-  for (const WriteId& id : ids) {
-    const auto write = co_await store.fetch_write(shard, id);
-    DODECA_CO_RETURN_IF_ERROR(write);
-    if (!*write || (*write)->has_pieces) continue;
-    co_return make_error(ErrorCode::kCorruption,
-                         "a copied piece of group={} is damaged on the disk",
-                         to_integer(shard.group));
-  }
-  co_return {};
-}
-
 // One traversal of the incomplete writes of a shard.
 class RepairScan {
  public:
@@ -95,16 +75,16 @@ Task<Status> RepairScan::repair_page(const std::vector<WriteId>& ids) {
   const auto staged_link_ids = co_await start_repairs(ids, *cause, transfer);
   DODECA_CO_RETURN_IF_ERROR(staged_link_ids);
   co_await transfer.finish_items();
+  // An erased skip can release a retained holder, so this precedes the outcomes. The copy of a move
+  // is read back at its end.
+  if (*cause != RepairCause::kMoveCopy) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await context_.verifier.verify_pending_rows(shard_.id, WorkClass::kRepair));
+  }
   Status status;
-  std::vector<WriteId> completed_ids;
   for (const TransferItem& item : transfer.get_items()) {
     const Status result = losses_.record_outcome(item, staged_link_ids->contains(item.write.id));
     if (!result && !has_error_code(status, ErrorCode::kNoSpace)) status = result;
-    if (item.status && item.is_complete) completed_ids.push_back(item.write.id);
-  }
-  if (*cause == RepairCause::kMoveRemainder && !completed_ids.empty()) {
-    DODECA_CO_RETURN_IF_ERROR(
-        co_await read_back_writes(store_, shard_.id, std::move(completed_ids)));
   }
   co_await losses_.record_staged_states(transfer.get_items());
   co_return status;
