@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/cluster_clock.h"
 #include "cluster/late_reply_tracker.h"
 #include "cluster/leader_client.h"
 #include "cluster/majority_probe.h"
@@ -37,6 +38,7 @@ class ClusterConnection {
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc_client() { return rpc_client_; }
   MapHistory& get_map_history() { return map_history_; }
+  ClusterClock& get_clock() { return clock_; }
   PauseDetector& get_pause_detector() { return pause_detector_; }
   LateReplyTracker& get_late_reply_tracker() { return late_reply_tracker_; }
   WriteFlowControl& get_write_flow_control() { return *write_flow_control_; }
@@ -106,6 +108,7 @@ class ClusterConnection {
   Runtime& runtime_;
   const bool needs_node_confirmation_;
   const std::string secret_fingerprint_;
+  ClusterClock clock_{runtime_};
   PauseDetector pause_detector_{runtime_};
   LateReplyTracker late_reply_tracker_;
   RpcClient rpc_client_;

@@ -69,7 +69,8 @@ struct PutWriteResponse {
   std::optional<TagProposal> concurrent_proposal;
   // GetTagResponse::has_staged_writes was false at the time of `highest_tag`.
   bool is_free_of_stages = false;
-  bool has_earlier_write = false;  // A staged write could be a predecessor; see KeyHistory.
+  bool has_earlier_write = false;     // A staged write could be a predecessor; see KeyHistory.
+  std::optional<WallTime> wall_time;  // Of the owner, for a stage from kFeatureVersion4.
 };
 
 // Merges `record` into the owner's durable state. By the state of the record this is a stage, a

@@ -39,6 +39,8 @@ class Backend {
   virtual void submit_attempt_query(AttemptQuery& query) = 0;
   virtual Task<Status> wait_for_attempt_query(const AttemptQuery& query) = 0;
   virtual ObjectClient& get_object_client() = 0;
+  // The clock that dates objects. Null if that is the local one.
+  virtual const ClusterClock* find_clock() { return nullptr; }
   // Null only if no bucket of this backend can have versioning.
   virtual VersionClient* find_version_client() { return nullptr; }
 

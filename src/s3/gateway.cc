@@ -53,6 +53,7 @@ class ClusterBackend final : public s3::Backend {
     });
   }
   ObjectClient& get_object_client() override { return *client_; }
+  const ClusterClock* find_clock() override { return &connection_.get_clock(); }
   VersionClient* find_version_client() override { return &version_client_; }
 
   // Neither this nor a change of a setting is repeated after a pause: it might undo a later write.

@@ -117,6 +117,8 @@ Status WriteService::submit_write(PutWriteRequest&& request, Result<WriteLookup>
   PutWriteResponse response{.is_synced = lookup->is_synced,
                             .concurrent_proposal = earlier_writes.proposal,
                             .has_earlier_write = earlier_writes.has_predecessor};
+  if (!request.record.version && map->header.feature_version >= kFeatureVersion4)
+    response.wall_time = node_.connection.get_runtime().get_wall_time();
   if (lookup->confirmed_state) {
     count_rare_path("owner confirms a repeated write without a sync");
     response.has_pieces = true;

@@ -1,5 +1,6 @@
 #include "object/consensus/version_derivation.h"
 
+#include "record/staged_expiry.h"
 #include "record/tag_revision.h"
 #include "record/version_date.h"
 
@@ -64,7 +65,7 @@ WriteRecord make_write_copy(WriteRecord write, WriteId id, Epoch begin_epoch, Ta
   write.id = id;
   write.begin_epoch = begin_epoch;
   write.is_saved = false;
-  write.origin = {};
+  if (!is_expiry(write)) write.origin = {};
   assign_derived_tag(*write.version, WriteKind::kCopy, std::move(tag), {counter, write.id});
   return write;
 }

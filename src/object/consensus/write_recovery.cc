@@ -1,10 +1,12 @@
 #include "object/consensus/write_recovery.h"
 
+#include "cluster/clock_round.h"
 #include "cluster/owner_round.h"
 #include "common/rare_path.h"
 #include "object/consensus/version_derivation.h"
 #include "object/rounds/stage_round.h"
 #include "object/rounds/write_back_round.h"
+#include "object/rounds/write_id.h"
 #include "record/tag_revision.h"
 #include "record/version_history.h"
 
@@ -56,8 +58,12 @@ Task<Status> stage_copy(Proposer& proposer, WriteRecord write, Tag tag, std::uin
   // A copy that repeats a re-encoding differs from the object in its blobs, and yet is not void.
   const bool repeats_reencoding =
       write.version->kind == WriteKind::kReencoding && write.version->tag == tag;
-  WriteRecord copy = make_write_copy(std::move(write), proposer.draw_record_id(),
-                                     proposer.record.begin_epoch, std::move(tag), counter);
+  if (needs_cluster_time(proposer.connection))
+    DODECA_CO_RETURN_IF_ERROR(co_await read_cluster_time(proposer.connection, write.key));
+  WriteId id = proposer.draw_record_id();
+  correct_id_timestamp(id, proposer.connection.get_clock());
+  WriteRecord copy =
+      make_write_copy(std::move(write), id, proposer.record.begin_epoch, std::move(tag), counter);
   if (repeats_reencoding) copy.version->kind = WriteKind::kReencoding;
   DODECA_CO_RETURN_IF_ERROR(
       co_await proposer.registers.run_round([&](const GroupRoute& route, bool) {

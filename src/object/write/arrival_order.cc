@@ -29,7 +29,7 @@ bool may_have_later_version(ClusterConnection& connection, const std::optional<T
   // A tag revision keeps the date of its base, so only its id shows when it was written.
   const std::uint64_t time_ms =
       std::max(get_time_bound_ms(*highest_tag), highest_tag->get_record_id().timestamp_us / 1000);
-  const WallTime max_date = runtime.get_wall_time() - age + kMaxPromptWriteAge;
+  const WallTime max_date = connection.get_clock().convert_time(arrival_time) + kMaxPromptWriteAge;
   return std::cmp_greater(time_ms, max_date.time_since_epoch() / 1ms);
 }
 

@@ -1,9 +1,11 @@
 #include "object/write/staged_write.h"
 
+#include "cluster/clock_round.h"
 #include "map/availability.h"
 #include "object/rounds/stage_round.h"
 #include "object/rounds/write_id.h"
 #include "object/versioning/head_refresh.h"
+#include "record/staged_expiry.h"
 #include "record/version_date.h"
 
 namespace dodeca {
@@ -31,10 +33,12 @@ Task<Status> StagedWrite::commit(ObjectAttributes attributes) {
   return save_version({.attributes = std::move(attributes)});
 }
 
-Task<Status> StagedWrite::commit_tombstone() {
-  return save_version(
-      {.is_tombstone = true,
-       .attributes = {.modification_time = connection_.get_runtime().get_wall_time()}});
+Task<Status> StagedWrite::commit_tombstone() { return save_version({.is_tombstone = true}); }
+
+Task<Status> StagedWrite::commit_expiry(ExpiryCheck check) {
+  expiry_check_ = std::move(check);
+  mark_as_expiry(record_, connection_.get_map()->header.feature_version);
+  return commit_tombstone();
 }
 
 WriteRecord StagedWrite::get_committed_record() const {
@@ -57,6 +61,11 @@ Task<Status> StagedWrite::begin_under_active_placement() {
     status = co_await connection_.fetch_recent_map(start_time + kProbeTimeout);
   } while (connection_.get_pause_detector().is_caused_by_pause(status, start_time));
   DODECA_CO_RETURN_IF_ERROR(status);
+  if (record_.begin_epoch == 0) {
+    if (needs_cluster_time(connection_))
+      DODECA_CO_RETURN_IF_ERROR(co_await read_cluster_time(connection_, record_.key));
+    correct_id_timestamp(record_.id, connection_.get_clock());
+  }
   record_.begin_epoch = connection_.get_map()->epoch;
   co_return Status{};
 }
@@ -74,14 +83,16 @@ bool StagedWrite::should_renew_begin_epoch() const {
 Task<Status> StagedWrite::save_version(Version version) {
   // A write is committed at most once.
   DODECA_CHECK(std::exchange(phase_, Phase::kStaging) == Phase::kUploading);
-  transfer_.arrival_time = requester_ != nullptr ? requester_->get_arrival().estimated_time
-                                                 : connection_.get_runtime().get_time();
+  request_time_ = connection_.get_runtime().get_time();
+  transfer_.arrival_time =
+      requester_ != nullptr ? requester_->get_arrival().estimated_time : request_time_;
   if (record_.begin_epoch == 0 || should_renew_begin_epoch()) {
     DODECA_CO_RETURN_IF_ERROR(co_await begin_under_active_placement());
   }
   if (upload_.end_blob()) co_await upload_.wait_for_last_batch();
   DODECA_CO_RETURN_IF_ERROR(upload_.get_status());
   version_ = std::move(version);
+  assign_request_date();
   record_.is_staged_deletion = version_.is_tombstone;
   transfer_.last_batch = upload_.take_last_batch();
   if (upload_.has_streamed_batches()) {
@@ -117,7 +128,9 @@ Task<Status> StagedWrite::save_version(Version version) {
 Task<Result<Duration>> StagedWrite::run_stage(const GroupRoute& route) {
   staged_slots_ = {};
   const TimePoint start_time = connection_.get_runtime().get_time();
-  const auto observe_response = [this, &route](SlotIndex slot, const PutWriteResponse& response) {
+  ClockSamples samples(start_time);
+  const auto observe_response = [&](SlotIndex slot, const PutWriteResponse& response) {
+    if (response.wall_time) samples.add_time(slot, *response.wall_time);
     observe_stage_response(route, slot, response);
   };
   PutWriteRequest request{.record = record_};
@@ -127,11 +140,19 @@ Task<Result<Duration>> StagedWrite::run_stage(const GroupRoute& route) {
                                                      std::move(request), observe_response));
   const Duration duration = connection_.get_runtime().get_time() - start_time;
   if (has_tag()) co_return duration;
+  // The local clock may have stopped since the last samples, as in a suspended virtual machine.
+  connection_.get_clock().add_samples(samples);
+  assign_request_date();
   DODECA_CO_RETURN_IF_ERROR(co_await probe_result_);
+  if (expiry_check_) DODECA_CO_RETURN_IF_ERROR(co_await expiry_check_());
   if (requester_ != nullptr) requester_->amend_attributes(version_.attributes);
   dating_.assign_tag(route, record_, transfer_.highest_tag, version_);
   phase_ = Phase::kTagged;
   co_return duration;
+}
+
+void StagedWrite::assign_request_date() {
+  version_.attributes.modification_time = connection_.get_clock().convert_time(request_time_);
 }
 
 // An earlier announcement could pass a gateway's cursor before the owners show the staged write.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "object/expiry/expiry_check.h"
 #include "object/object_client.h"
 #include "object/rounds/record_round.h"
 #include "object/write/arrival_order.h"
@@ -9,7 +10,8 @@
 namespace dodeca {
 
 // What every write of a key does first: it uploads its blob, stages its record, announces itself to
-// the monitors and gets a tag. TwoRoundWrite and OrderedWrite add the commit.
+// the monitors and gets a tag and a date, which replaces that of the caller. TwoRoundWrite and
+// OrderedWrite add the commit.
 class StagedWrite : public ObjectWriter {
  public:
   void select_layout(BlobLayout layout, std::uint64_t expected_size) final {
@@ -20,6 +22,8 @@ class StagedWrite : public ObjectWriter {
   const Version& get_version() const final { return version_; }
   // Requires: nothing was appended.
   Task<Status> commit_tombstone();
+  // Likewise, for a deletion by a lifecycle rule. Requires: this is an OrderedWrite.
+  Task<Status> commit_expiry(ExpiryCheck check);
 
   const ObjectKey& get_key() const { return record_.key; }
   WriteId get_id() const { return record_.id; }
@@ -62,11 +66,14 @@ class StagedWrite : public ObjectWriter {
  private:
   bool should_renew_begin_epoch() const;
   Task<Status> save_version(Version version);
+  void assign_request_date();
   void observe_stage_response(const GroupRoute& route, SlotIndex slot,
                               const PutWriteResponse& response);
   Task<> run_probe(Future<Status> result);
 
   BlobUpload upload_{connection_, record_};
+  TimePoint request_time_;  // At which the caller had the whole request.
+  ExpiryCheck expiry_check_;
   SlotSet staged_slots_;  // The counted ones, in the present attempt.
   Future<Status> probe_result_;
   TaskScope scope_;

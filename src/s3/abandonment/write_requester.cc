@@ -121,6 +121,7 @@ bool WriteRequester::is_before_upload(WallTime version_date) const {
 }
 
 WallTime WriteRequester::convert_to_wall_time(TimePoint time) const {
+  if (const ClusterClock* clock = backend_.find_clock()) return clock->convert_time(time);
   return runtime_.get_wall_time() - (runtime_.get_time() - time);
 }
 

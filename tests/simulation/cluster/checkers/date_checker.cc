@@ -71,8 +71,8 @@ void DateChecker::check_dates(std::span<const KeyAccess> history, RunReport& rep
     const DatedRead& first = *first_reads.emplace(get_modification(read), &read).first->second;
     if (get_date(first) != get_date(read) || !is_unmodified_since(attributes, get_date(first)))
       report.add_violation("P2: value={} has not kept the date of its first read", read.value);
-    if (const auto time = gateway_times_.find(read.value);
-        time != gateway_times_.end() && get_date(read) + 1s <= time->second) {
+    if (const auto time = min_dates_.find(read.value);
+        time != min_dates_.end() && get_date(read) + 1s <= time->second) {
       report.add_violation("P2: value={} is dated before its write", read.value);
     }
     for (const auto& [modification, earlier] : first_reads) {

@@ -22,22 +22,20 @@ struct DatedRead {
 // Checks the promises of docs/dates.md for one key.
 class DateChecker {
  public:
-  // `gateway_time` is the date that the write of `value` has passed to its commit.
-  void add_write(std::uint64_t value, WallTime gateway_time) {
-    gateway_times_.emplace(value, gateway_time);
-  }
+  // `min_date` is the earliest date that the write of `value` may get.
+  void add_write(std::uint64_t value, WallTime min_date) { min_dates_.emplace(value, min_date); }
   // Requires: the reads are added by ascending end_time.
   void add_read(DatedRead read) { reads_.push_back(std::move(read)); }
 
   // Reports a violation if a version
   // - has two dates, or fails If-Unmodified-Since with its own;
-  // - is dated before its gateway's time, or before its predecessor without a concurrent write;
+  // - is dated before its min_date, or before its predecessor without a concurrent write;
   // - passes a condition with the date of a version that was read earlier. Only an equal date
   //   passes If-Unmodified-Since.
   void check_dates(std::span<const KeyAccess> history, RunReport& report) const;
 
  private:
-  std::map<std::uint64_t, WallTime> gateway_times_;
+  std::map<std::uint64_t, WallTime> min_dates_;
   std::vector<DatedRead> reads_;
 };
 

@@ -39,6 +39,23 @@ class PendingGuard {
   int& count_;
 };
 
+WallTime get_cluster_time(Machine& gateway) { return gateway.connection->get_clock().get_time(); }
+
+// From feature version 4, the clock of `gateway` does not count. The median of a group is at least
+// the fifth lowest clock of all nodes, of which one more may jump during the write.
+WallTime compute_min_date(SimulatedCluster& cluster, Machine& gateway) {
+  std::vector<WallTime> times;
+  for (const Machine* node : cluster.get_nodes()) {
+    if (node->process) times.push_back(node->process->get_wall_time());
+  }
+  if (times.size() < kReadQuorum) return {};
+  std::ranges::sort(times);
+  const WallTime min_date = times[3] - ClusterClock::kTolerance;
+  return gateway.connection->get_map()->header.feature_version >= kFeatureVersion4
+             ? min_date
+             : std::min(min_date, gateway.process->get_wall_time());
+}
+
 }  // namespace
 
 Workload::Workload(SimulatedCluster& cluster, WorkloadOptions options, Observer observer)
@@ -58,7 +75,7 @@ void Workload::start_operation(Operation operation) {
   SimulatedProcess& process = *operation.gateway->process;
   operation.key = get_key(operation.key_index);
   operation.start_time = cluster_.simulator.get_time();
-  operation.start_wall_time = process.get_wall_time();
+  operation.start_wall_time = get_cluster_time(*operation.gateway);
   if (operation.is_write() &&
       !write_timestamps_.insert(operation.start_wall_time.time_since_epoch() / 1us).second) {
     schedule_operation(1us, operation);
@@ -152,7 +169,7 @@ Task<Status> Workload::run_tracked_write(Operation& operation) {
   const std::uint64_t earlier_success_count = activity.success_count;
   ++activity.start_count;
   const Status status = co_await run_write(operation);
-  const WallTime time = operation.gateway->process->get_wall_time();
+  const WallTime time = get_cluster_time(*operation.gateway);
   const Duration age = cluster_.simulator.get_time() - operation.start_time;
   operation.may_be_superseded =
       activity.start_count > earlier_success_count + 1 || activity.max_time > time - age;
@@ -226,9 +243,9 @@ Task<Status> Workload::upload_object(const Operation& operation, std::uint64_t v
     DODECA_CO_RETURN_IF_ERROR(co_await writer->append(content.get_slice(0, size)));
     content = content.get_suffix(size);
   }
-  const WallTime time = operation.gateway->process->get_wall_time();
-  date_checkers_[operation.key_index].add_write(value, time);
-  co_return co_await writer->commit({std::to_string(value), time});
+  date_checkers_[operation.key_index].add_write(value,
+                                                compute_min_date(cluster_, *operation.gateway));
+  co_return co_await writer->commit({std::to_string(value)});
 }
 
 Task<Status> Workload::run_head(const Operation& operation) {
@@ -255,16 +272,15 @@ Task<> Workload::run_revision(Machine& gateway, int key_index, WriteRecord base)
   const PendingGuard guard(pending_count_);
   const RevisionKind kind = draw_choice(random_, {RevisionKind::kMetadata, RevisionKind::kTags});
   const auto update = [&](ObjectAttributes& attributes) {
-    if (kind == RevisionKind::kMetadata)
-      attributes.modification_time = gateway.process->get_wall_time();
+    if (kind == RevisionKind::kMetadata) attributes.modification_time = get_cluster_time(gateway);
     return true;
   };
   WriteActivity& activity = write_activities_[key_index];
   ++activity.start_count;
-  const WallTime start_time = gateway.process->get_wall_time();
+  const WallTime start_time = get_cluster_time(gateway);
   const Status status =
       (co_await gateway.client->revise_version(base, kind, update)).map([](const auto&) {});
-  activity.record_end(status, std::max(start_time, gateway.process->get_wall_time()));
+  activity.record_end(status, std::max(start_time, get_cluster_time(gateway)));
   cluster_.report.count_event(status ? "operation: revision" : "operation: revision, failed");
 }
 

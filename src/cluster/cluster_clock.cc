@@ -1,0 +1,43 @@
+#include "cluster/cluster_clock.h"
+
+#include <algorithm>
+
+namespace dodeca {
+
+void ClockSamples::add_time(SlotIndex slot, WallTime time) {
+  const std::uint32_t bit = 1U << slot;
+  if ((std::exchange(slot_mask_, slot_mask_ | bit) & bit) == 0)
+    times_.insert(std::ranges::upper_bound(times_, time), time);
+}
+
+std::pair<WallTime, WallTime> ClockSamples::get_medians() const {
+  return {times_[(times_.size() - 1) / 2], times_[times_.size() / 2]};
+}
+
+WallTime ClusterClock::convert_time(TimePoint time) const {
+  const Duration offset = get_local_offset();
+  return WallTime(time.time_since_epoch() +
+                  (is_far_from_median(offset) ? *median_offset_ : offset));
+}
+
+// An owner has read its clock at some time during the round. The estimate moves only as far as that
+// requires, so a slow round adds no error.
+void ClusterClock::add_samples(const ClockSamples& samples) {
+  if (samples.get_count() < kMinSampleCount) return;
+  const auto [lower, upper] = samples.get_medians();
+  const Duration min_offset = lower.time_since_epoch() - runtime_.get_time().time_since_epoch();
+  const Duration max_offset =
+      upper.time_since_epoch() - samples.get_start_time().time_since_epoch();
+  median_offset_ =
+      std::clamp(median_offset_ ? *median_offset_ : get_local_offset(), min_offset, max_offset);
+}
+
+bool ClusterClock::is_far_from_median(Duration offset) const {
+  return median_offset_ && std::chrono::abs(offset - *median_offset_) > kTolerance;
+}
+
+Duration ClusterClock::get_local_offset() const {
+  return runtime_.get_wall_time().time_since_epoch() - runtime_.get_time().time_since_epoch();
+}
+
+}  // namespace dodeca

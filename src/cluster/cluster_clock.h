@@ -1,0 +1,56 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+
+#include "common/ids.h"
+#include "runtime/runtime.h"
+
+namespace dodeca {
+
+// The wall times with which the owners of one group have answered a round.
+class ClockSamples {
+ public:
+  // `start_time` precedes the requests of the round.
+  explicit ClockSamples(TimePoint start_time = {}) : start_time_(start_time) {}
+
+  // Ignores all but the first time of `slot`.
+  void add_time(SlotIndex slot, WallTime time);
+  int get_count() const { return static_cast<int>(times_.size()); }
+  TimePoint get_start_time() const { return start_time_; }
+  // Returns the lower and the upper median. Requires: get_count() > 0.
+  std::pair<WallTime, WallTime> get_medians() const;
+
+ private:
+  TimePoint start_time_;
+  std::uint32_t slot_mask_ = 0;
+  boost::container::static_vector<WallTime, kSlotCount> times_;  // Ascending.
+};
+
+// The time by which a process dates objects. It is the local wall time while that is within
+// kTolerance of the median of the owners, and otherwise that median. The median advances with the
+// monotonic clock between samples, so a step of the local wall clock does not move it.
+class ClusterClock {
+ public:
+  static constexpr Duration kTolerance = 500ms;
+  // The median of this many owners is right if the 4 of a failure domain are wrong.
+  static constexpr int kMinSampleCount = 9;
+
+  explicit ClusterClock(Runtime& runtime) : runtime_(runtime) {}
+
+  bool has_samples() const { return median_offset_.has_value(); }
+  bool is_local_clock_wrong() const { return is_far_from_median(get_local_offset()); }
+  // Before the first samples, these return the local wall time.
+  WallTime get_time() const { return convert_time(runtime_.get_time()); }
+  WallTime convert_time(TimePoint time) const;
+  // Ignores fewer than kMinSampleCount samples.
+  void add_samples(const ClockSamples& samples);
+
+ private:
+  bool is_far_from_median(Duration offset) const;
+  Duration get_local_offset() const;
+
+  Runtime& runtime_;
+  std::optional<Duration> median_offset_;  // From the monotonic clock.
+};
+
+}  // namespace dodeca
