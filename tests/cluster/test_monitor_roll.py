@@ -1,34 +1,14 @@
 """`maintenance roll --monitor-exec` never costs the monitors their majority."""
 
-import subprocess
-from pathlib import Path
-
 import pytest
 
 from support.background_command import make_gate_command, make_local_command, start_command
+from support.clock_offset import build_clock_library
 from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory
 from support.restarts import move_node, restart_processes
 
 CLUSTER_FLAGS = ("--monitors=3", "--groups=16")
 ROLL = ("maintenance", "roll")
-CLOCK_LIBRARY_SOURCE = """
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock_id, struct timespec* result) {
-  const int status = syscall(SYS_clock_gettime, clock_id, result);
-  if (clock_id == CLOCK_REALTIME) result->tv_sec += OFFSET_S;
-  return status;
-}
-"""
-
-
-def build_clock_library(directory: Path, offset_s: int) -> str:
-    """Returns a value of LD_PRELOAD that adds `offset_s` to the wall clock."""
-    path = f"{directory}/clock.so"
-    command = ["clang-19", "-shared", "-fPIC", f"-DOFFSET_S={offset_s}", "-xc", "-", f"-o{path}"]
-    subprocess.run(command, input=CLOCK_LIBRARY_SOURCE, text=True, check=True)
-    return path
 
 
 def test_roll_awaits_the_restart_of_a_stalled_monitor(start_cluster: ClusterFactory) -> None:

@@ -1,0 +1,1 @@
+"""Random histories of S3 requests on one key, and their checker."""
