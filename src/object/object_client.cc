@@ -13,6 +13,7 @@
 #include "object/write/ordered_write.h"
 #include "object/write/revision.h"
 #include "object/write/two_round_write.h"
+#include "record/tail_key.h"
 
 namespace dodeca {
 namespace {
@@ -98,14 +99,20 @@ class QuorumClient final : public ObjectClient {
                           Requester* requester, std::vector<PartVersion> parts,
                           Version* written_version) override {
     std::unique_ptr<WriteCommand> command;
-    if (attributes.upload_id) {
-      command = std::make_unique<CompletionCommand>(*attributes.upload_id, std::move(parts),
-                                                    std::move(condition));
+    const std::optional<UploadId> upload_id = attributes.upload_id;
+    if (upload_id) {
+      command =
+          std::make_unique<CompletionCommand>(*upload_id, std::move(parts), std::move(condition));
     } else {
-      command = std::make_unique<ConditionalWriteCommand>(std::move(condition));
+      // An owner of release 0.4 may refuse the commit of a chosen link that has its own tag.
+      const bool follows_base =
+          condition != nullptr || key.bucket == kTailBucket ||
+          context_.connection.get_map()->header.feature_version < kFeatureVersion5;
+      command = std::make_unique<ConditionalWriteCommand>(std::move(condition), follows_base);
     }
     OrderedWrite write(context_, finisher_, std::move(key), std::move(command), requester);
-    DODECA_CO_RETURN_IF_ERROR(co_await write.commit_links(std::move(blobs), std::move(attributes)));
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await write.commit_links(std::move(blobs), std::move(attributes), upload_id));
     if (written_version != nullptr) *written_version = write.get_version();
     co_return Status{};
   }

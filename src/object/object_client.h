@@ -18,14 +18,30 @@
 
 namespace dodeca {
 
-// Returns whether a write may replace the latest version, whose `attributes` are null if the key is
+// What a condition sees of an object.
+struct ConditionSubject : ObjectAttributes {
+  explicit ConditionSubject(const WriteRecord& record)
+      : ObjectAttributes(record.version->attributes), size(record.get_object_size()) {}
+
+  std::uint64_t size;
+};
+
+// Returns whether a write may replace the latest version, `object`, which is null if the key is
 // absent. The write takes effect atomically with a call that returns true. If it returns
 // kConditionFailed, the last call has returned false, and it never takes effect. An empty function
 // means an unconditional write.
-using WriteCondition = std::function<bool(const ObjectAttributes* attributes)>;
+using WriteCondition = std::function<bool(const ConditionSubject* object)>;
 
-// Changes the latest `attributes` of a version. It may be called again, and is otherwise like a
-// WriteCondition.
+// `object` is null if the key is absent.
+inline bool evaluate_condition(const WriteCondition& condition, const WriteRecord* object) {
+  if (!condition) return true;
+  if (object == nullptr) return condition(nullptr);
+  const ConditionSubject subject(*object);
+  return condition(&subject);
+}
+
+// Changes the latest `attributes` of a version. It may be called again, also for a version that has
+// replaced the first, and is otherwise like a WriteCondition.
 using AttributeUpdate = std::function<bool(ObjectAttributes& attributes)>;
 
 inline Failure make_condition_error() {
@@ -122,8 +138,8 @@ class ObjectClient {
   // small object cannot fail after its response header was sent.
   virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(
       ObjectKey key, ByteRange range, CachePolicy policy = CachePolicy::kValidate) = 0;
-  // Atomically updates the attributes of `base`, which a read has returned since the operation
-  // began, and returns them. If a write has replaced its content, it succeeds without an effect.
+  // Atomically updates the attributes of `base`, or of the version that has replaced it, and
+  // returns them. Returns kNotFound if the key is deleted.
   virtual Task<Result<ObjectAttributes>> revise_version(WriteRecord base, RevisionKind kind,
                                                         AttributeUpdate update,
                                                         Requester* requester = nullptr) = 0;

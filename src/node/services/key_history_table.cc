@@ -2,6 +2,7 @@
 
 #include "common/rare_path.h"
 #include "object/requester.h"
+#include "store/record_store.h"
 
 namespace dodeca {
 namespace {
@@ -78,7 +79,7 @@ std::optional<KeyHistoryTable::Commit> KeyHistoryTable::prepare_commit(
                 compute_arrival_time(request.request_age, now),
                 now,
                 version.kind == WriteKind::kUnconditional && !version.attributes.upload_id &&
-                    !request.is_write_back && !record.is_saved};
+                    !has_linked_blobs(record) && !request.is_write_back && !record.is_saved};
 }
 
 Status KeyHistoryTable::admit_commit(const Commit& commit) {

@@ -23,6 +23,8 @@ class KeyCommand {
   virtual ArrivalOrder::OrderedEffect get_effect() const { return {}; }
   // Returns whether it appends the link of a versioned name.
   virtual bool refreshes_head() const { return false; }
+  // Returns whether it changes a version key, and only while that version is the latest.
+  virtual bool requires_latest_version() const { return false; }
   // Otherwise it preempts a running ballot at once.
   virtual bool waits_for_running_ballot() const { return true; }
 };
@@ -44,7 +46,7 @@ class WriteCommand : public KeyCommand {
 //   kConnectionLost   its client has abandoned it
 //   kSuperseded       it was delayed, and would undo a later write
 //   kNotFound         its upload is closed, or the base of its revision is superseded
-//   kAlreadyExists    a concurrent write has replaced the tags or a part that it has read
+//   kAlreadyExists    a concurrent write has replaced a part or a version that it has read
 inline bool is_rejection(const Error& error) {
   return error.code == ErrorCode::kConditionFailed || error.code == ErrorCode::kConnectionLost ||
          error.code == ErrorCode::kSuperseded || error.code == ErrorCode::kNotFound ||

@@ -109,9 +109,10 @@ class PaxosDriver {
     Status status = paxos_.check_write_not_void(proposer_.record.id);
     const bool is_void = !status;
     if (status && proposer_.arrival_order != nullptr && !command_.refreshes_head()) {
-      const Result<bool> is_head_current = co_await order_with_null_removal(proposer_);
+      const Result<bool> is_head_current =
+          co_await order_with_other_instances(proposer_, command_.requires_latest_version());
       DODECA_CO_RETURN_IF_ERROR(is_head_current);
-      if (!*is_head_current) co_return co_await finish_null_removal();
+      if (!*is_head_current) co_return co_await finish_version_change();
     }
     if (status) {
       const Result<int> predecessor_count = co_await check_command();
@@ -127,8 +128,8 @@ class PaxosDriver {
     co_return Failure(status.error());
   }
 
-  Task<Result<bool>> finish_null_removal() {
-    count_rare_path("conditional write finishes the removal of the null version");
+  Task<Result<bool>> finish_version_change() {
+    count_rare_path("conditional write finishes the change of a version");
     const Result<bool> is_decided =
         co_await propose_present_value(/*is_pending=*/false, std::nullopt);
     if (is_decided != false) co_return is_decided;

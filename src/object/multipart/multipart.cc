@@ -111,8 +111,9 @@ Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey up
       co_return co_await repeat_completion(client, upload_key);
     }
     DODECA_CO_RETURN_IF_ERROR(upload);
-    Result<AssembledObject> object =
-        !condition || condition(attributes) ? assembler(*upload) : make_condition_error();
+    Result<AssembledObject> object = evaluate_condition(condition, latest ? &*latest : nullptr)
+                                         ? assembler(*upload)
+                                         : make_condition_error();
     if (!object) co_return co_await reject_completion(client, upload_key, object.error());
     object->attributes.upload_id = upload_key.upload_id;
     Version version;

@@ -15,8 +15,8 @@ namespace dodeca {
 namespace {
 
 constexpr std::uint64_t kMaxSuccessorCount = std::uint64_t{1} << 32;
-// Each further attempt follows a replacement of the null version.
-constexpr int kMaxRevisionAttemptCount = 8;
+// Each further attempt follows a write that has replaced the selected version.
+constexpr int kMaxRevisionAttemptCount = 32;
 
 // A command of the Paxos instance of a kVersion key, which orders the locks and the removal.
 class VersionCommand : public WriteCommand {
@@ -71,7 +71,7 @@ class RemovalCommand final : public VersionCommand {
     Version removal = derive_replacing_version(proposer.paxos, proposer.record);
     removal.attributes.superseded_date = {};  // Owners merge only those of heads.
     // The removal supersedes any conditional write on its base, unless it has a condition, which
-    // may not hold for that write. order_with_null_removal keeps such a write from being chosen.
+    // may not hold for that write. order_with_other_instances keeps such a write from being chosen.
     if (*proposer.record.key.version_id == kNullVersionId && condition_) {
       const Tag& base = proposer.paxos.get_latest_record()->version->tag;
       assign_derived_tag(removal, WriteKind::kCopy, base,
@@ -88,7 +88,7 @@ class RemovalCommand final : public VersionCommand {
   Status evaluate_record(const WriteRecord& record, const LockContext& context) override {
     removed_version_ = *record.version;
     DODECA_RETURN_IF_ERROR(check_lock_allows_removal(*removed_version_.attributes.lock, context));
-    if (!condition_ || condition_(&removed_version_.attributes)) return {};
+    if (evaluate_condition(condition_, &record)) return {};
     return make_condition_error();
   }
 
@@ -99,14 +99,27 @@ class RemovalCommand final : public VersionCommand {
 class VersionRevisionCommand final : public VersionCommand {
  public:
   VersionRevisionCommand(VersionClient& client, ObjectKey key, bool bypasses_governance,
-                         std::vector<BlobReference> linked_blobs, AttributeUpdate update)
+                         const WriteRecord& base, AttributeUpdate update,
+                         bool requires_latest_version)
       : VersionCommand(client, std::move(key), bypasses_governance),
-        linked_blobs_(std::move(linked_blobs)),
-        update_(std::move(update)) {}
+        history_id_(get_history_id(*base.version)),
+        linked_blobs_(base.blobs),
+        update_(std::move(update)),
+        requires_latest_version_(requires_latest_version) {}
 
   bool keeps_content() const override { return true; }
+  bool requires_latest_version() const override { return requires_latest_version_; }
 
   Task<Status> extend_value(Proposer& proposer) override {
+    if (requires_latest_version_) {
+      const auto head = co_await proposer.registers.read_record(make_head_key(proposer.record.key));
+      DODECA_CO_RETURN_IF_ERROR(head);
+      // It may directly precede an unconditional write, which does not wait for it.
+      if (!*head || is_deleted(*(*head)->version) ||
+          (get_history_id(*(*head)->version) != history_id_ &&
+           (*head)->version->kind != WriteKind::kUnconditional))
+        co_return make_replacement_error();
+    }
     const WriteId& id = proposer.record.id;
     const MapPointer map = proposer.connection.get_map();
     const BucketVersioning* versioning = map->find_versioning(proposer.record.key.bucket);
@@ -124,9 +137,13 @@ class VersionRevisionCommand final : public VersionCommand {
   }
 
  private:
+  static Failure make_replacement_error() {
+    return make_error(ErrorCode::kAlreadyExists, "a concurrent write has replaced the version");
+  }
+
   Status evaluate_record(const WriteRecord& record, const LockContext& context) override {
-    if (record.blobs != linked_blobs_)
-      return make_error(ErrorCode::kAlreadyExists, "a concurrent write has replaced the version");
+    if (record.blobs != linked_blobs_ || get_history_id(*record.version) != history_id_)
+      return make_replacement_error();
     revision_ = *record.version;
     revision_.extension = make_explicit_extension(revision_);
     if (!update_(revision_.attributes)) return make_condition_error();
@@ -134,8 +151,10 @@ class VersionRevisionCommand final : public VersionCommand {
                                   revision_.attributes.lock->retention, context);
   }
 
+  VersionId history_id_;
   std::vector<BlobReference> linked_blobs_;
   AttributeUpdate update_;
+  bool requires_latest_version_;
   Version revision_;
 };
 
@@ -174,19 +193,36 @@ Task<Result<std::optional<Version>>> VersionClient::remove_version(ObjectKey key
   co_return removed_version;
 }
 
-Task<Status> VersionClient::revise_version(ObjectKey key, AttributeUpdate update,
-                                           VersionChangeOptions options) {
+Task<Result<Version>> VersionClient::revise_version(ObjectKey key, AttributeUpdate update,
+                                                    VersionChangeOptions options) {
+  const bool selects_latest = key.kind == KeyKind::kObject;
   Status status;
   for (int attempt_count = 0; attempt_count < kMaxRevisionAttemptCount; ++attempt_count) {
-    const Result<WriteRecord> record = co_await read_version(key);
+    ObjectKey version_key = key;
+    if (selects_latest) {
+      const Result<WriteRecord> head = co_await objects_.get_record(key);
+      DODECA_CO_RETURN_IF_ERROR(head);
+      version_key = make_version_key(key, get_version_id(*head->version->extension));
+    }
+    const Result<WriteRecord> record = co_await read_version(version_key);
+    if (selects_latest && has_error_code(record, ErrorCode::kNotFound)) {
+      status = Failure(record.error());
+      continue;
+    }
     DODECA_CO_RETURN_IF_ERROR(record);
+    if (*version_key.version_id == kNullVersionId && record->version->extension->is_delete_marker)
+      co_return make_error(ErrorCode::kNotFound, "a delete marker has replaced the null version");
     auto owned_command = std::make_unique<VersionRevisionCommand>(
-        *this, key, options.bypasses_governance, record->blobs, update);
+        *this, version_key, options.bypasses_governance, *record, update, selects_latest);
     VersionRevisionCommand& command = *owned_command;
-    OrderedWrite write(context_, finisher_, key, std::move(owned_command), options.requester);
+    OrderedWrite write(context_, finisher_, version_key, std::move(owned_command),
+                       options.requester);
     status = co_await command.check_record(*record);
     if (status) status = co_await write.commit_revision(*record);
-    if (status) co_return co_await refresh_head(std::move(key));
+    if (status) {
+      DODECA_CO_RETURN_IF_ERROR(co_await refresh_head(std::move(key)));
+      co_return write.get_version();
+    }
     const ErrorCode code = status.error().code;
     if (code != ErrorCode::kAlreadyExists && code != ErrorCode::kFailedPrecondition &&
         code != ErrorCode::kNotFound)
@@ -199,10 +235,10 @@ Task<Status> VersionClient::revise_version(ObjectKey key, AttributeUpdate update
 Task<Status> VersionClient::restore_version(WriteRecord source, WriteCondition condition) {
   ClusterConnection& connection = context_.connection;
   // Otherwise the write could replace a null version.
-  const auto is_allowed = [&](const ObjectAttributes* attributes) {
+  const auto is_allowed = [&](const ConditionSubject* object) {
     const MapPointer map = connection.get_map();
     const BucketVersioning* versioning = map->find_versioning(source.key.bucket);
-    return versioning != nullptr && versioning->is_enabled && condition(attributes);
+    return versioning != nullptr && versioning->is_enabled && condition(object);
   };
   const ObjectKey key = make_head_key(source.key);
   if (!source.version || is_deleted(*source.version))

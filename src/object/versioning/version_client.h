@@ -30,10 +30,11 @@ class VersionClient {
   // returns it. Returns nothing if it does not exist, and kPermissionDenied if it is locked.
   Task<Result<std::optional<Version>>> remove_version(ObjectKey key, WriteCondition condition = {},
                                                       VersionChangeOptions options = {});
-  // Changes the metadata or the lock of the version `key`, whether or not it is the latest. Returns
-  // kNotFound if it does not exist, and kPermissionDenied if its retention would be weakened.
-  Task<Status> revise_version(ObjectKey key, AttributeUpdate update,
-                              VersionChangeOptions options = {});
+  // Changes the metadata or the lock of the version `key`, and returns the result. A kObject key
+  // selects the version that is the latest when the change takes effect. Returns kNotFound if there
+  // is none, and kPermissionDenied if its retention would be weakened.
+  Task<Result<Version>> revise_version(ObjectKey key, AttributeUpdate update,
+                                       VersionChangeOptions options = {});
   // Adds a version with the content and the metadata of `source`, whose blobs it links, or a delete
   // marker if that is one or has no version. Returns kConditionFailed unless `condition` holds for
   // the present object and versioning is enabled.

@@ -15,12 +15,12 @@ OrderedWrite::~OrderedWrite() {
 }
 
 Task<Status> OrderedWrite::commit_links(std::vector<BlobReference> blobs,
-                                        ObjectAttributes attributes) {
+                                        ObjectAttributes attributes,
+                                        std::optional<UploadId> completed_upload) {
   record_.blobs = std::move(blobs);
   const std::optional<Tag>& base_tag = transfer_.base_tag;
-  if (base_tag || attributes.upload_id) {
-    assign_origin(record_, base_tag ? base_tag->write_id : attributes.upload_id->write_id);
-  }
+  if (base_tag || completed_upload)
+    assign_origin(record_, base_tag ? base_tag->write_id : completed_upload->write_id);
   const Status status = co_await commit(std::move(attributes));
   if (status) co_return status;
   // The withdrawn record may remain for a while, so it must not be the only one with a lost blob.

@@ -14,8 +14,10 @@ class OrderedWrite final : public StagedWrite {
   // Also after a cancellation of its task, the entry of an unsaved write goes to the finisher.
   ~OrderedWrite() override;
 
-  // Both require that nothing was appended. See ObjectClient::link_blobs.
-  Task<Status> commit_links(std::vector<BlobReference> blobs, ObjectAttributes attributes);
+  // Both require that nothing was appended. See ObjectClient::link_blobs. Only a completion has
+  // `completed_upload`, although links and copies of its version repeat attributes.upload_id.
+  Task<Status> commit_links(std::vector<BlobReference> blobs, ObjectAttributes attributes,
+                            std::optional<UploadId> completed_upload = {});
   // Returns kFailedPrecondition if the owners have freed or lost the blobs of `base`. Requires: the
   // command is a revision.
   Task<Status> commit_revision(const WriteRecord& base);

@@ -26,7 +26,9 @@ Task<Result<UploadId>> TwoRoundWrite::commit_new_upload(ObjectAttributes attribu
 
 Task<Status> TwoRoundWrite::run_attempt(const GroupRoute& route) {
   DODECA_CO_RETURN_IF_ERROR(co_await run_stage(route));
-  if (requester_ != nullptr) DODECA_CO_RETURN_IF_ERROR(co_await requester_->check_cancellation());
+  // The error of a cancellation promises that no owner has the commit.
+  if (phase_ == Phase::kTagged && requester_ != nullptr)
+    DODECA_CO_RETURN_IF_ERROR(co_await requester_->check_cancellation());
   if (phase_ == Phase::kTagged && arrival_order_.needs_query()) {
     const Result<ArrivalOrder::Position> position = co_await arrival_order_.find_position();
     DODECA_CO_RETURN_IF_ERROR(position);

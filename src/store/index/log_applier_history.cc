@@ -82,8 +82,10 @@ std::optional<Epoch> LogApplier::find_history_garbage_epoch(GroupId group,
                                                             const WriteEntry& write) {
   const WriteRecord record = tables_.decode_record(write);
   // Without the removal, an owner that gets the record of the head would restore its version.
-  const bool is_collectable = write.is_tombstone && !(record.key.kind == KeyKind::kVersion &&
-                                                      is_version_in_head(group, record.key));
+  const bool is_removal = write.is_tombstone && record.key.kind == KeyKind::kVersion &&
+                          record.version->kind != WriteKind::kWithdrawal;
+  const bool is_collectable =
+      write.is_tombstone && !(is_removal && is_version_in_head(group, record.key));
   std::optional<Epoch> min_epoch;
   for (const ObjectKeyEntry* entry : find_entries(group, record)) {
     const std::optional<Epoch> epoch = dodeca::find_garbage_epoch(

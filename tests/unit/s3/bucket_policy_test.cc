@@ -160,6 +160,22 @@ TEST_F(BucketPolicyTest, ConditionOnTagsAppliesToTheVersionThatIsRead) {
   EXPECT_EQ(get_anonymous_outcome({"GET", "/bucket/public/a"}), kDenied);
 }
 
+TEST_F(BucketPolicyTest, TagChangeIsAuthorizedForTheVersionThatItFollows) {
+  put_policy({make_statement("Allow", "s3:DeleteObjectTagging", "bucket/*",
+                             R"("StringEquals": {"s3:ExistingObjectTag/state": "released"})")});
+  bool is_replaced = false;
+  const auto replace_object = [&]() -> Task<> {
+    if (std::exchange(is_replaced, true)) co_return;
+    const auto writer = backend_.get_object_client().begin_write(
+        {backend_.committed_map.buckets.at("bucket").id, "public/a"});
+    const ObjectAttributes attributes{.metadata = {{"x-amz-tagging", "state=secret"}}};
+    EXPECT_TRUE(co_await writer->commit(attributes));
+  };
+  backend_.before_commit = std::ref(replace_object);
+  EXPECT_EQ(get_anonymous_outcome({"DELETE", "/bucket/public/a?tagging="}), kDenied);
+  EXPECT_EQ(send_request({"HEAD", "/bucket/public/a"}).headers["x-amz-tagging-count"], "1");
+}
+
 TEST_F(BucketPolicyTest, EachVersionThatAGetOpensIsAuthorized) {
   put_policy({make_statement("Allow", "s3:GetObject", "bucket/*",
                              R"("StringEquals": {"s3:ExistingObjectTag/state": "released"})")});

@@ -104,5 +104,44 @@ TEST_P(ConditionalWriteTest, AppendOnlyKeyLosesARace) {
 INSTANTIATE_TEST_SUITE_P(Operations, ConditionalWriteTest,
                          testing::Values("put", "copy", "completion"));
 
+// Another write replaces the object "key" between the read and the commit of a request.
+class ReplacedObjectTest : public ManyConnectionsFixture {
+ protected:
+  // An empty `content` deletes the object.
+  std::string get_outcome_of_race(const Request& request, const std::string& content) {
+    put_object("key", "a");
+    backend_.before_commit = [this] { return server_process_.sleep_for(100ms); };
+    TestConnection& connection = start_request(request);
+    simulator_.run_for(50ms);
+    backend_.before_commit = nullptr;
+    EXPECT_LT(send_request({content.empty() ? "DELETE" : "PUT", "/bucket/key", {}, content}).status,
+              300);
+    return connection.read_response().get_outcome();
+  }
+  static Request make_self_copy(Headers headers) {
+    headers.insert({{"x-amz-copy-source", "bucket/key"}, {"x-amz-metadata-directive", "REPLACE"}});
+    return {"PUT", "/bucket/key", std::move(headers)};
+  }
+};
+
+TEST_F(ReplacedObjectTest, DeletionComparesTheSizeOfTheNewObject) {
+  const Request deletion{"DELETE", "/bucket/key", {{"x-amz-if-match-size", "1"}}};
+  EXPECT_EQ(get_outcome_of_race(deletion, "b"), "204");
+  EXPECT_EQ(get_outcome_of_race(deletion, "bb"), "412 PreconditionFailed");
+}
+
+TEST_F(ReplacedObjectTest, SelfCopyChecksItsConditionAndChecksumAgain) {
+  EXPECT_EQ(get_outcome_of_race(make_self_copy({}), "b"), "200");
+  EXPECT_EQ(get_outcome_of_race(make_self_copy({{"if-match", kEtagOfA}}), "b"),
+            "412 PreconditionFailed");
+  EXPECT_THAT(get_outcome_of_race(make_self_copy({{"x-amz-checksum-algorithm", "SHA256"}}), "b"),
+              testing::StartsWith("503"));
+}
+
+TEST_F(ReplacedObjectTest, RevisionOfADeletedObjectFails) {
+  EXPECT_EQ(get_outcome_of_race(make_self_copy({}), ""), "404 NoSuchKey");
+  EXPECT_EQ(get_outcome_of_race({"DELETE", "/bucket/key?tagging="}, ""), "404 NoSuchKey");
+}
+
 }  // namespace
 }  // namespace dodeca::s3

@@ -181,6 +181,7 @@ Task<Result<ObjectAttributes>> MemoryBackend::revise_version(WriteRecord base,
                                                              Requester* requester) {
   DODECA_CO_RETURN_IF_ERROR(object_status);
   DODECA_CO_RETURN_IF_ERROR(co_await admit_commit(base.key, {}, requester));
+  if (!objects_.contains(base.key)) co_return make_error(ErrorCode::kNotFound, "the key is absent");
   ObjectAttributes& attributes = objects_.at(base.key).record.version->attributes;
   if (!update(attributes)) co_return make_condition_error();
   co_return attributes;
@@ -233,8 +234,7 @@ Task<Status> MemoryBackend::admit_commit(const ObjectKey& key, const WriteCondit
   if (before_commit) co_await before_commit();
   DODECA_CO_RETURN_IF_ERROR(co_await check_cancellation(requester));
   const auto entry = objects_.find(key);
-  if (!condition ||
-      condition(entry == objects_.end() ? nullptr : &entry->second.record.version->attributes))
+  if (evaluate_condition(condition, entry == objects_.end() ? nullptr : &entry->second.record))
     co_return {};
   co_return make_error(ErrorCode::kConditionFailed, "the condition does not hold");
 }

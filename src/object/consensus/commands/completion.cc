@@ -27,15 +27,7 @@ Task<Status> CompletionCommand::extend_value(Proposer& proposer) {
   if (!*tombstone) co_return make_closed_upload_error();
   upload_tombstone_ = std::move(*tombstone);
   DODECA_CO_RETURN_IF_ERROR(co_await part_check_);
-  // A reader may have shown the upload as open after `latest`, so its completion must follow that.
-  const std::optional<WriteRecord>& latest = proposer.paxos.get_latest_record();
-  if (!follows_base_ && latest && latest->version->tag > proposer.record.version->tag) {
-    count_rare_path("completion follows a concurrent write");
-    follows_base_ = true;
-  }
-  if (follows_base_) co_return co_await ConditionalWriteCommand::extend_value(proposer);
-  proposer.append_own_entry(*proposer.record.version, /*has_stored_base=*/false);
-  co_return Status{};
+  co_return co_await ConditionalWriteCommand::extend_value(proposer);
 }
 
 Task<> CompletionCommand::run_part_check(ReadContext& context, ObjectKey upload_key,

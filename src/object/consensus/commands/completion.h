@@ -9,15 +9,13 @@ namespace dodeca {
 class CompletionCommand final : public ConditionalWriteCommand {
  public:
   CompletionCommand(UploadId upload_id, std::vector<PartVersion> parts, WriteCondition condition)
-      : ConditionalWriteCommand(condition),
+      : ConditionalWriteCommand(condition, /*follows_base=*/condition != nullptr),
         upload_id_(upload_id),
-        parts_(std::move(parts)),
-        follows_base_(condition != nullptr) {}
+        parts_(std::move(parts)) {}
 
   Task<Status> check_precondition(Proposer& proposer) override;
   void start_ballot_reads(Proposer& proposer) override;
   Task<Status> extend_value(Proposer& proposer) override;
-  bool follows_base() const override { return follows_base_; }
   std::optional<WriteRecord> get_upload_tombstone() const override { return upload_tombstone_; }
 
  private:
@@ -27,7 +25,6 @@ class CompletionCommand final : public ConditionalWriteCommand {
 
   UploadId upload_id_;
   std::vector<PartVersion> parts_;
-  bool follows_base_;
   std::optional<WriteRecord> upload_tombstone_;
   Future<Status> part_check_;  // Of the present ballot.
   TaskScope scope_;

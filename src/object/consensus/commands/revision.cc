@@ -6,13 +6,6 @@
 namespace dodeca {
 namespace {
 
-// Requires: both tags have the same content.
-bool has_later_tag_revision(const Tag& tag, const Tag& base) {
-  const std::uint64_t counter = get_last_revision_counter(tag);
-  return counter > get_last_revision_counter(base) ||
-         (counter > 0 && tag.revisions.front() > base.revisions.front());
-}
-
 std::string_view find_tag_set(const ObjectAttributes& attributes) {
   const auto field = attributes.metadata.find(kTagSetField);
   return field == attributes.metadata.end() ? std::string_view() : field->second;
@@ -29,13 +22,12 @@ Task<Status> RevisionCommand::check_precondition(Proposer& proposer) {
   if (proposer.connection.get_map()->find_versioning(object->key.bucket) != nullptr)
     co_return make_error(ErrorCode::kSuperseded,
                          "the bucket has got versioning during the request");
-  if (kind_ == RevisionKind::kTags && object->is_saved &&
-      has_later_tag_revision(object->version->tag, base_)) {
-    co_return make_error(ErrorCode::kAlreadyExists, "a concurrent revision has replaced the tags");
-  }
   ObjectAttributes& attributes = proposer.record.version->attributes;
   attributes = object->version->attributes;
   if (!update_(attributes)) co_return make_condition_error();
+  // The update has only the local clock.
+  if (attributes.modification_time != object->version->attributes.modification_time)
+    attributes.modification_time = proposer.connection.get_clock().get_time();
   keeps_tags_ = kind_ == RevisionKind::kMetadata &&
                 find_tag_set(attributes) == find_tag_set(object->version->attributes);
   co_return Status{};

@@ -161,7 +161,6 @@ OperationTask put_object_acl(OperationContext& context) {
     set_acl(*acl, attributes.metadata);
     return true;
   };
-  // Of two concurrent revisions of kind kTags, one replaces the other.
   DODECA_CO_RETURN_IF_ERROR(co_await revise_object(context, update, RevisionKind::kMetadata));
   co_return HttpResponse(200);
 }

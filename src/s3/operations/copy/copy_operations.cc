@@ -161,7 +161,9 @@ HttpResponse make_copy_response(const ObjectAttributes& attributes, bool is_part
 // `checksum` is set if the request names an algorithm.
 S3Status apply_self_copy(OperationContext& context, const std::optional<Checksum>& checksum,
                          ObjectAttributes& attributes) {
+  DODECA_RETURN_IF_ERROR(context.access.authorize_object(attributes));
   DODECA_RETURN_IF_ERROR(validate_copy_conditions(context.request, attributes));
+  DODECA_RETURN_IF_ERROR(WriteConditions(context).evaluate(&attributes));
   S3Result<Metadata> metadata = derive_copy_metadata(context.request, attributes.metadata);
   DODECA_RETURN_IF_ERROR(metadata);
   if (const auto kept_checksum = checksum ? checksum : find_checksum(attributes.metadata))
@@ -188,11 +190,18 @@ OperationTask revise_metadata(OperationContext& context, ObjectReader& reader,
   DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   S3Status update_status;
   const auto update = [&](ObjectAttributes& attributes) {
-    update_status = apply_self_copy(context, checksum, attributes);
+    if (checksum && attributes.etag != reader.get_record().version->attributes.etag) {
+      update_status = S3Failure(Error{ErrorCode::kUnavailable,
+                                      "the object was replaced during the checksum's computation"});
+    } else {
+      update_status = apply_self_copy(context, checksum, attributes);
+    }
     return update_status.has_value();
   };
   const Result<ObjectAttributes> attributes = co_await context.get_object_client().revise_version(
       reader.get_record(), RevisionKind::kMetadata, update, &context.requester);
+  if (has_error_code(attributes, ErrorCode::kNotFound))
+    co_return convert_read_error(attributes.error(), context.request.key);
   DODECA_CO_RETURN_IF_ERROR(update_status);
   DODECA_CO_RETURN_IF_ERROR(attributes);
   co_return make_copy_response(*attributes, /*is_part=*/false);

@@ -78,7 +78,7 @@ Task<S3Result<ObjectLock>> read_lock(OperationContext& context) {
 OperationTask change_lock(OperationContext& context, std::function<void(ObjectLock&)> change) {
   DODECA_CO_RETURN_IF_ERROR(co_await require_object_lock(context));
   const S3Result<Version> version =
-      co_await revise_lock(context, [&](ObjectAttributes& attributes) {
+      co_await revise_object(context, [&](ObjectAttributes& attributes) {
         change(attributes.lock.modify_value());
         return true;
       });

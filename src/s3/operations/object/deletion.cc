@@ -6,44 +6,32 @@
 namespace dodeca::s3 {
 namespace {
 
-// A condition of the object client sees no size, so it also needs the record of an earlier read.
+// Keeps the S3 error of the last evaluation of a deletion's conditions.
 class ConditionCheck {
  public:
   explicit ConditionCheck(const Deletion& deletion) : deletion_(deletion) {}
 
-  S3Status check_record(const WriteRecord* record) {
-    const std::optional<std::uint64_t>& size = deletion_.conditions.size;
-    if (record == nullptr) return result_ = evaluate(nullptr);
-    if (size && *size != record->get_object_size()) return make_precondition_error("Size");
-    if (size) measured_etag_ = record->version->attributes.etag;
-    return result_ = evaluate(&record->version->attributes);
-  }
-
   WriteCondition make_condition() {
     if (deletion_.conditions.empty()) return {};
-    return [this](const ObjectAttributes* attributes) {
-      return (result_ = evaluate(attributes)).has_value();
-    };
+    return
+        [this](const ConditionSubject* object) { return (result_ = evaluate(object)).has_value(); };
   }
   const S3Status& get_result() const { return result_; }
 
  private:
-  S3Status evaluate(const ObjectAttributes* attributes) const {
+  S3Status evaluate(const ConditionSubject* object) const {
     const auto& [etag, modification_time, size] = deletion_.conditions;
     // As in S3, only a condition on the ETag requires an object.
-    if (attributes == nullptr && !etag) return {};
-    if (attributes == nullptr)
-      return convert_read_error({ErrorCode::kNotFound}, deletion_.key.name);
-    if (etag && !matches_etag(*etag, attributes->etag)) return make_precondition_error("If-Match");
-    if (modification_time &&
-        *modification_time != truncate_to_seconds(attributes->modification_time))
+    if (object == nullptr && !etag) return {};
+    if (object == nullptr) return convert_read_error({ErrorCode::kNotFound}, deletion_.key.name);
+    if (size && *size != object->size) return make_precondition_error("Size");
+    if (etag && !matches_etag(*etag, object->etag)) return make_precondition_error("If-Match");
+    if (modification_time && *modification_time != truncate_to_seconds(object->modification_time))
       return make_precondition_error("LastModifiedTime");
-    if (size && attributes->etag != measured_etag_) return make_precondition_error("Size");
     return {};
   }
 
   const Deletion& deletion_;
-  std::string measured_etag_;
   S3Status result_;
 };
 
@@ -78,8 +66,9 @@ Task<S3Result<std::optional<VersionId>>> run_deletion(OperationContext& context,
     const Result<WriteRecord> record = co_await context.get_object_client().get_record(key);
     if (!record && record.error().code != ErrorCode::kNotFound) status = Failure(record.error());
     // The removal of an absent version succeeds.
-    if (status && (record || !is_version))
-      DODECA_CO_RETURN_IF_ERROR(check.check_record(record ? &*record : nullptr));
+    if (status && (record || !is_version) &&
+        !evaluate_condition(check.make_condition(), record ? &*record : nullptr))
+      co_return S3Failure(check.get_result().error());
     DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   }
   Version version;

@@ -1,6 +1,7 @@
 #include "s3/operations/versioning/version_access.h"
 
 #include "http/dates.h"
+#include "s3/authorization/authorizer.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -25,57 +26,29 @@ ObjectKey get_version_key(const WriteRecord& record) {
   return make_version_key(record.key, get_version_id(*record.version->extension));
 }
 
-Task<Status> reread_version(OperationContext& context, WriteRecord& record) {
-  if (context.request.find_parameter("versionId")) co_return Status{};
-  Result<WriteRecord> stored =
-      co_await context.backend.find_version_client()->read_version(get_version_key(record));
-  DODECA_CO_RETURN_IF_ERROR(stored);
-  record = std::move(*stored);
-  co_return Status{};
+// Returns the key of `record` if the request names it, and otherwise that of the head.
+ObjectKey get_selected_key(OperationContext& context, const WriteRecord& record) {
+  const bool is_named = is_versioned(context.backend, context.bucket_id) &&
+                        context.request.find_parameter("versionId");
+  return is_named ? get_version_key(record) : make_head_key(record.key);
 }
 
-Task<Status> revise_record(OperationContext& context, const WriteRecord& record,
-                           AttributeUpdate update, RevisionKind kind) {
+// Returns the revised version. In a bucket without versioning, it has only its attributes.
+Task<Result<Version>> revise_record(OperationContext& context, const WriteRecord& record,
+                                    AttributeUpdate update, RevisionKind kind) {
   DODECA_CO_RETURN_IF_ERROR(context.requester.check_connection());
   if (!is_versioned(context.backend, context.bucket_id)) {
-    const Result<ObjectAttributes> attributes = co_await context.get_object_client().revise_version(
+    Result<ObjectAttributes> attributes = co_await context.get_object_client().revise_version(
         record, kind, update, &context.requester);
+    if (attributes) co_return Version{.attributes = std::move(*attributes)};
     // A cached read may have preceded the map that the revision has fetched.
-    if (attributes || !is_versioned(context.backend, context.bucket_id))
-      co_return attributes.map([](const ObjectAttributes&) {});
+    const ErrorCode code = attributes.error().code;
+    if (!is_versioned(context.backend, context.bucket_id) ||
+        (code != ErrorCode::kSuperseded && code != ErrorCode::kNotFound))
+      co_return Failure(attributes.error());
   }
   co_return co_await context.backend.find_version_client()->revise_version(
-      get_version_key(record), std::move(update), make_change_options(context));
-}
-
-// Returns whether `error` reports the removal of a version that the request has selected as the
-// latest.
-bool is_latest_removed(OperationContext& context, const Error& error) {
-  return error.code == ErrorCode::kNotFound && is_versioned(context.backend, context.bucket_id) &&
-         !context.request.find_parameter("versionId");
-}
-
-S3Failure convert_record_error(OperationContext& context, const WriteRecord& record,
-                               const Error& error) {
-  if (!is_versioned(context.backend, context.bucket_id)) return S3Failure(error);
-  return convert_change_error(error, get_version_key(record));
-}
-
-// Without a versionId, `run_action` is repeated on the latest version while it finds its own
-// removed.
-Task<S3Result<Version>> run_on_selected_version(
-    OperationContext& context, std::function<Task<Status>(WriteRecord&)> run_action) {
-  for (int attempt_count = 0; attempt_count < kMaxResolutionCount; ++attempt_count) {
-    S3Result<WriteRecord> record = co_await read_record(context);
-    DODECA_CO_RETURN_IF_ERROR(record);
-    const Status status = co_await run_action(*record);
-    if (status) co_return std::move(*record->version);
-    if (!is_latest_removed(context, status.error()))
-      co_return convert_record_error(context, *record, status.error());
-  }
-  co_return make_error(ErrorCode::kUnavailable,
-                       "the latest version was removed in each of attempt_count={} attempts",
-                       kMaxResolutionCount);
+      get_selected_key(context, record), std::move(update), make_change_options(context));
 }
 
 }  // namespace
@@ -128,24 +101,38 @@ S3Status check_not_delete_marker(const Version& version) {
 }
 
 Task<S3Result<Version>> read_selected_version(OperationContext& context) {
-  co_return co_await run_on_selected_version(
-      context, [&](WriteRecord& record) { return reread_version(context, record); });
+  for (int attempt_count = 0; attempt_count < kMaxResolutionCount; ++attempt_count) {
+    S3Result<WriteRecord> record = co_await read_record(context);
+    DODECA_CO_RETURN_IF_ERROR(record);
+    if (context.request.find_parameter("versionId")) co_return std::move(*record->version);
+    Result<WriteRecord> stored =
+        co_await context.backend.find_version_client()->read_version(get_version_key(*record));
+    if (has_error_code(stored, ErrorCode::kNotFound)) continue;
+    DODECA_CO_RETURN_IF_ERROR(stored);
+    co_return std::move(*stored->version);
+  }
+  co_return make_error(ErrorCode::kUnavailable,
+                       "the latest version was removed in each of attempt_count={} attempts",
+                       kMaxResolutionCount);
 }
 
 Task<S3Result<Version>> revise_object(OperationContext& context, AttributeUpdate update,
                                       RevisionKind kind) {
-  S3Result<WriteRecord> record = co_await read_record(context);
+  const S3Result<WriteRecord> record = co_await read_record(context);
   DODECA_CO_RETURN_IF_ERROR(record);
-  const Status status = co_await revise_record(context, *record, std::move(update), kind);
-  // The change then counts as made just before the removal.
-  if (status || is_latest_removed(context, status.error())) co_return std::move(*record->version);
-  co_return convert_record_error(context, *record, status.error());
-}
-
-Task<S3Result<Version>> revise_lock(OperationContext& context, AttributeUpdate update) {
-  co_return co_await run_on_selected_version(context, [&](WriteRecord& record) {
-    return revise_record(context, record, update, RevisionKind::kTags);
-  });
+  // The change may follow another base than `record`.
+  S3Status authorization;
+  const auto update_if_authorized = [&](ObjectAttributes& attributes) {
+    authorization = context.access.authorize_object(attributes);
+    return authorization && update(attributes);
+  };
+  Result<Version> version = co_await revise_record(context, *record, update_if_authorized, kind);
+  if (version) co_return std::move(*version);
+  const Error& error = version.error();
+  if (error.code == ErrorCode::kConditionFailed) DODECA_CO_RETURN_IF_ERROR(authorization);
+  const ObjectKey key = get_selected_key(context, *record);
+  if (error.code != ErrorCode::kNotFound) co_return convert_change_error(error, key);
+  co_return co_await explain_read_error(context.backend, key, error);
 }
 
 VersionChangeOptions make_change_options(OperationContext& context) {
@@ -154,8 +141,6 @@ VersionChangeOptions make_change_options(OperationContext& context) {
 }
 
 S3Failure convert_change_error(const Error& error, const ObjectKey& key) {
-  if (error.code == ErrorCode::kNotFound)
-    return make_missing_version_error(key.name, *key.version_id);
   if (error.code != ErrorCode::kPermissionDenied) return S3Failure(error);
   return make_s3_error(kAccessDenied, "object lock protects key={}: {}", key.name, error.message);
 }

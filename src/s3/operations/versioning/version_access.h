@@ -30,14 +30,12 @@ S3Status check_not_delete_marker(const Version& version);
 // The version that the request selects, by its own record: the head can lag behind a failed change.
 // Requires: the bucket has versioning.
 Task<S3Result<Version>> read_selected_version(OperationContext& context);
-// These atomically change the version that the request selects, and return it as it was read
-// before. The first is for tags and ACLs. A lock cannot precede a removal, so the second selects
-// again after one.
+// Atomically changes the version that the request selects, and returns it. The request is
+// authorized for each version that `update` gets.
 Task<S3Result<Version>> revise_object(OperationContext& context, AttributeUpdate update,
                                       RevisionKind kind = RevisionKind::kTags);
-Task<S3Result<Version>> revise_lock(OperationContext& context, AttributeUpdate update);
 VersionChangeOptions make_change_options(OperationContext& context);
-// Converts the error of a change of the version `key`.
+// Converts the error of a change of the existing version `key`.
 S3Failure convert_change_error(const Error& error, const ObjectKey& key);
 
 // For a response about an existing version. It does nothing in a bucket without versioning.

@@ -142,14 +142,10 @@ Task<Status> TailWorkload::revise_object(Machine& gateway, int key_index) {
     attributes.metadata[label] = "";
     return true;
   };
-  KeyState& key = keys_.at(key_index);
-  const bool was_idle = key.unfinished_revision_count++ == 0;
-  const std::uint64_t revision_number = ++key.revision_count;
-  DODECA_CO_RETURN_IF_ERROR(co_await gateway.client->revise_version(*base, kind, update));
-  --key.unfinished_revision_count;
-  // A concurrent tag change may replace this one.
-  if (kind == RevisionKind::kMetadata || (was_idle && key.revision_count == revision_number))
-    values_.at(get_value(*base)).labels.push_back(label);
+  const Result<ObjectAttributes> attributes =
+      co_await gateway.client->revise_version(*base, kind, update);
+  DODECA_CO_RETURN_IF_ERROR(attributes);
+  values_.at(std::stoull(attributes->etag)).labels.push_back(label);
   co_return Status{};
 }
 

@@ -27,8 +27,6 @@ class TailWorkload {
   };
   struct KeyState {
     std::vector<KeyAccess> history;
-    int unfinished_revision_count = 0;  // Includes the failed ones.
-    std::uint64_t revision_count = 0;
   };
 
   ObjectKey get_key(int index) const { return {bucket_, fmt::format("tail-key{}", index)}; }

@@ -253,10 +253,11 @@ Task<Status> VersionWorkload::run_version_operation(Machine& gateway, int name_i
     status = version.map([](const auto&) {});
     if (version && !*version) status = make_error(ErrorCode::kNotFound, "the version is absent");
   } else if (kind == kSetHold) {
-    status = co_await client.revise_version(key, [&](ObjectAttributes& attributes) {
+    const auto version = co_await client.revise_version(key, [&](ObjectAttributes& attributes) {
       attributes.lock.modify_value().has_legal_hold = has_hold;
       return true;
     });
+    status = version.map([](const auto&) {});
   } else {
     status = (co_await client.read_version(key)).map([](const auto&) {});
   }

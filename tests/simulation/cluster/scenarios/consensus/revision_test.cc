@@ -7,9 +7,15 @@
 namespace dodeca {
 namespace {
 
+// The object may be deleted concurrently.
+void expect_success_or_absence(const Result<ObjectAttributes>& result) {
+  EXPECT_TRUE(result || has_error_code(result, ErrorCode::kNotFound)) << result.error().message;
+}
+
 Task<> repeat_attributes(ObjectClient& client, WriteRecord base) {
   const auto update = [](ObjectAttributes&) { return true; };
-  EXPECT_TRUE(co_await client.revise_version(std::move(base), RevisionKind::kMetadata, update));
+  expect_success_or_absence(
+      co_await client.revise_version(std::move(base), RevisionKind::kMetadata, update));
 }
 
 Task<> change_tags(ObjectClient& client, WriteRecord base, int& finished_count) {
@@ -17,7 +23,8 @@ Task<> change_tags(ObjectClient& client, WriteRecord base, int& finished_count) 
     attributes.metadata["label"] = "changed";
     return true;
   };
-  EXPECT_TRUE(co_await client.revise_version(std::move(base), RevisionKind::kTags, update));
+  expect_success_or_absence(
+      co_await client.revise_version(std::move(base), RevisionKind::kTags, update));
   ++finished_count;
 }
 
@@ -82,19 +89,25 @@ TEST_P(RevisionTest, RevisionsOfOneBaseDoNotUndoEachOther) {
   EXPECT_EQ(read_record().value().version->attributes.metadata["history"], "123");
 }
 
-TEST_P(RevisionTest, DoesNotUndoAnOverwrite) {
+TEST_P(RevisionTest, FollowsAnOverwriteOfItsBase) {
   const WriteRecord base = read_record().value();
   run_operation(OperationKind::kPut);
   const WriteRecord overwrite = read_record().value();
   revise_label(base, RevisionKind::kMetadata, "late");
-  EXPECT_EQ(read_record().value().version, overwrite.version);
+  EXPECT_EQ(read_record().value().blobs, overwrite.blobs);
+  EXPECT_EQ(read_record().value().version->attributes.etag, overwrite.version->attributes.etag);
+  EXPECT_EQ(read_label(), "late");
 }
 
 TEST_P(RevisionTest, DoesNotReviveAKeyWhoseTombstoneWasCollected) {
   const WriteRecord base = read_record().value();
   run_operation(OperationKind::kDelete);
   wait_for_collection();
-  revise_label(base, RevisionKind::kTags, "late");
+  const auto update = [](ObjectAttributes&) { return true; };
+  EXPECT_TRUE(has_error_code(
+      cluster_.simulator.run_task(
+          *gateway_.process, gateway_.client->revise_version(base, RevisionKind::kTags, update)),
+      ErrorCode::kNotFound));
   EXPECT_TRUE(has_error_code(read_record(), ErrorCode::kNotFound));
 }
 
@@ -125,16 +138,15 @@ TEST_P(RevisionTest, ConditionSeesTheDateOfItsBaseDuringADeletion) {
     };
     cluster_.workload.start_operation({OperationKind::kDelete, &gateway_});
     cluster_.simulator.run_for(delay);
-    EXPECT_TRUE(cluster_.simulator.run_task(
+    expect_success_or_absence(cluster_.simulator.run_task(
         *gateway_.process,
-        gateway_.client->revise_version(base, RevisionKind::kMetadata, is_unmodified)))
-        << delay.count();
+        gateway_.client->revise_version(base, RevisionKind::kMetadata, is_unmodified)));
     cluster_.simulator.run_for(200ms);
     run_operation(OperationKind::kPut);
   }
 }
 
-TEST_P(RevisionTest, ConcurrentTagChangesShareARevision) {
+TEST_P(RevisionTest, EachConcurrentTagChangeHasItsOwnRevision) {
   constexpr int kWriterCount = 24;
   const WriteRecord base = read_record().value();
   int finished_count = 0;
@@ -142,7 +154,7 @@ TEST_P(RevisionTest, ConcurrentTagChangesShareARevision) {
     gateway_.process->spawn(change_tags(*gateway_.client, base, finished_count));
   ASSERT_TRUE(cluster_.wait_until([&] { return finished_count == kWriterCount; }, 30s));
   EXPECT_EQ(read_label(), "changed");
-  EXPECT_LE(read_record().value().version->tag.revisions.back().counter, kWriterCount / 4);
+  EXPECT_EQ(read_record().value().version->tag.revisions.back().counter, kWriterCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sizes, RevisionTest, testing::Values(0, 4000, 3 * kRowSize));

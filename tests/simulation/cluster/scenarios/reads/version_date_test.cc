@@ -258,11 +258,12 @@ class ResurfacedWriteDateTest : public VersionDateTest {
   Task<> revise_base(Machine& gateway) {
     const auto update = [&](ObjectAttributes& attributes) {
       attributes.modification_time = gateway.process->get_wall_time();
-      return true;
+      return attributes.etag != kResurfacedEtag;
     };
     const auto attributes =
         co_await gateway.client->revise_version(base_, RevisionKind::kMetadata, update);
-    date_ = std::chrono::floor<std::chrono::seconds>(attributes.value().modification_time);
+    EXPECT_TRUE(attributes || has_error_code(attributes, ErrorCode::kConditionFailed));
+    date_ = get_date(attributes.value_or(base_.version->attributes));
   }
   // Gives the hidden commit to the second owner, directly into its store.
   void reveal_commit() {

@@ -202,13 +202,15 @@ Task<> add_label(ObjectClient& client, WriteRecord base, std::string label, Dura
   EXPECT_TRUE(co_await client.revise_version(std::move(base), RevisionKind::kTags, update));
 }
 
-// The change was authorized for the replaced version.
-TEST_F(TailTest, LateTagChangeSparesACopyWithTheSameEtag) {
+// The update authorizes the change, so it must see the version that it changes.
+TEST_F(TailTest, LateTagChangeIsCheckedAgainstACopyWithTheSameEtag) {
   ASSERT_TRUE(copy_record(get_record(source_), copy_));
+  run_task(add_label(client_, get_record(copy_), "first", 0s, *machine_.process));
   const WriteRecord base = get_record(copy_);
   ASSERT_TRUE(copy_record(get_record(source_), copy_));
-  run_task(add_label(client_, base, "late", 0s, *machine_.process));
-  EXPECT_FALSE(get_record(copy_).version->attributes.metadata.contains("label"));
+  const auto has_label = [](ObjectAttributes& object) { return object.metadata.contains("label"); };
+  EXPECT_TRUE(has_error_code(run_task(client_.revise_version(base, RevisionKind::kTags, has_label)),
+                             ErrorCode::kConditionFailed));
 }
 
 TEST_F(TailTest, TagChangeAtAnyStepOfAReencodingTakesEffect) {

@@ -3,6 +3,7 @@
 #include "bucket/lifecycle.h"
 #include "object/bucket_change.h"
 #include "object/versioning/version_listing.h"
+#include "simulation/cluster/checkers/garbage_checker.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "simulation/cluster/harness/test_requester.h"
 #include "support/known_bug.h"
@@ -31,9 +32,9 @@ Task<> revise_label(Machine& gateway, ObjectKey key, std::string label,
     attributes.metadata["label"] = label;
     return true;
   };
-  const Status status =
+  const Result<Version> version =
       co_await client.revise_version(std::move(key), update, {.requester = &requester});
-  statuses.push_back(status);
+  statuses.push_back(version.map([](const Version&) {}));
 }
 
 class VersionScenarioTest : public testing::Test {
@@ -153,6 +154,19 @@ TEST_F(VersionScenarioTest, RefusesNoChangeOfAVersionBesideWritesOfOthers) {
   EXPECT_KNOWN_BUG("G23", std::ranges::none_of(statuses, [](const Status& status) {
                      return has_error_code(status, ErrorCode::kSuperseded);
                    }));
+}
+
+TEST_F(VersionScenarioTest, RejectedChangeOfAVersionFromBeforeTheVersioningLeavesNoRecord) {
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "3s"}));
+  const ObjectKey key = make_version_key(key_, put_version(machine_));
+  enable_versioning();
+  // The first call precedes the stage.
+  int call_count = 0;
+  const auto update = [&](ObjectAttributes& /*attributes*/) { return ++call_count == 1; };
+  EXPECT_TRUE(
+      has_error_code(run_task(versions_.revise_version(key, update)), ErrorCode::kConditionFailed));
+  EXPECT_TRUE(cluster_.wait_until([&] { return check_no_garbage(cluster_).has_value(); }, 90s));
+  EXPECT_TRUE(run_task(versions_.revise_version(key, [](ObjectAttributes&) { return true; })));
 }
 
 TEST_F(VersionScenarioTest, LongHistoryAddsNoEvents) {

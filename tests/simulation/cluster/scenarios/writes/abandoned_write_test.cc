@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "object/multipart/multipart.h"
+#include "object/tails/linked_copy.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "simulation/cluster/harness/test_requester.h"
 #include "support/known_bug.h"
@@ -8,7 +9,7 @@
 namespace dodeca {
 namespace {
 
-enum class Kind { kPut, kDeletion, kPart, kConditionalPut, kRevision, kCompletion };
+enum class Kind { kPut, kDeletion, kPart, kConditionalPut, kRevision, kCompletion, kLinkedCopy };
 
 bool is_ordered(Kind kind) { return kind >= Kind::kConditionalPut; }
 
@@ -43,6 +44,13 @@ Task<Status> run_write(Machine& gateway, Target target, Kind kind, std::string l
     const auto assemble = [&](const OpenUpload&) { return AssembledObject{{}, attributes}; };
     DODECA_CO_RETURN_IF_ERROR(
         co_await complete_upload(client, target.upload_key, {1, 1}, assemble, {}, requester));
+    co_return Status{};
+  }
+  if (kind == Kind::kLinkedCopy) {
+    const Result<WriteRecord> source = co_await client.get_record(target.key);
+    DODECA_CO_RETURN_IF_ERROR(source);
+    LinkedCopy copy{target.key, attributes, {}, requester};
+    DODECA_CO_RETURN_IF_ERROR(co_await write_linked_copy(*gateway.process, client, *source, copy));
     co_return Status{};
   }
   WriteCondition condition;
@@ -160,9 +168,12 @@ class AbandonedWriteTest : public DelayedWriteTest,
                                                                   : kMaxPromptWriteAge + 50ms);
     if (fault == Fault::kPartitionAndClose) requester_.is_abandoned = [] { return true; };
     const bool has_sent_commit = !is_ordered(kind) && requester_.check_count > 0;
-    EXPECT_TRUE(write_promptly(later_kind, "later") ||
-                (kind == Kind::kDeletion && has_sent_commit));
-    const std::string expected_label = read_label(kind == Kind::kPart);
+    const Status later_status = write_promptly(later_kind, "later");
+    EXPECT_TRUE(later_status || (kind == Kind::kDeletion && has_sent_commit &&
+                                 has_error_code(later_status, ErrorCode::kNotFound)));
+    const std::string expected_label =
+        later_status && later_kind != Kind::kDeletion ? "later" : "deleted";
+    EXPECT_EQ(read_label(kind == Kind::kPart), expected_label);
 
     if (fault == Fault::kPause) {
       cluster_.set_paused(gateway_, false);
@@ -337,7 +348,7 @@ TEST_F(DelayedWriteTest, DoesNotUndoALaterDeletionThatIsCollectedAndForgotten) {
 
 class ContendedKeyTest : public DelayedWriteTest {
  protected:
-  static constexpr int kWriterCount = 48;
+  static constexpr int kWriterCount = 64;
 
   // Runs kWriterCount writers for 5 s, without a fault. `get_kind` takes the index of a writer.
   void run_writers(const std::function<Kind(int)>& get_kind) {
@@ -352,8 +363,9 @@ class ContendedKeyTest : public DelayedWriteTest {
     while (gateway.process->get_time() < end_time) {
       TestRequester requester(gateway.process->get_time());
       const Status status = co_await run_write(gateway, target_, kind, "label", &requester);
-      EXPECT_TRUE(status || has_error_code(status, ErrorCode::kSuperseded));
-      refusal_count_ += status ? 0 : 1;
+      EXPECT_TRUE(status || has_error_code(status, ErrorCode::kSuperseded) ||
+                  kind == Kind::kRevision);
+      (kind == Kind::kRevision ? revision_refusal_count_ : refusal_count_) += status ? 0 : 1;
       max_duration_ =
           std::max(max_duration_, gateway.process->get_time() - requester.arrival.max_time);
     }
@@ -362,12 +374,14 @@ class ContendedKeyTest : public DelayedWriteTest {
 
   Duration max_duration_{};
   int refusal_count_ = 0;
+  int revision_refusal_count_ = 0;
   int finished_count_ = 0;
 };
 
 TEST_F(ContendedKeyTest, RefusesNoOrderedWrite) {
   run_writers([](int index) { return index % 8 == 0 ? Kind::kRevision : Kind::kConditionalPut; });
   EXPECT_EQ(refusal_count_, 0);
+  EXPECT_KNOWN_BUG("M37", revision_refusal_count_ == 0);
   EXPECT_GT(max_duration_, 1s);
 }
 
@@ -420,23 +434,54 @@ TEST_F(DelayedWriteTest, ConditionalWriteDoesNotWaitForAWriteThatHasFailed) {
   }
 }
 
-// The limit in docs/guarantees.md: the later write must succeed without that owner.
-TEST_F(DelayedWriteTest, CommitOnAnUnreachableOwnerReplacesALaterConditionalWrite) {
+class UnreachableCommitTest : public DelayedWriteTest {
+ protected:
+  // Only one owner gets the commit of a PUT, and is cut off during a write of `later_kind`.
+  std::string read_label_after_heal(Kind later_kind) {
+    receive_request();
+    const MachineList& nodes = cluster_.get_nodes();
+    requester_.is_abandoned = [&] {
+      MachineList others(nodes.begin() + 1, nodes.end());
+      others.push_back(&operator_);
+      partition_ = cluster_.add_partition({{&gateway_, nodes[0]}, others});
+      return false;
+    };
+    start_delayed_write(Kind::kPut);
+    cluster_.simulator.run_for(1s);
+    requester_.is_abandoned = nullptr;
+    EXPECT_TRUE(write_promptly(later_kind, "later"));
+    cluster_.remove_partition(partition_);
+    std::ignore = finish_delayed_write();
+    cluster_.wait_until([&] { return read_label() != "later"; }, 1min);
+    return read_label();
+  }
+};
+
+TEST_F(UnreachableCommitTest, DoesNotReplaceALaterLinkedCopy) {
+  EXPECT_EQ(read_label_after_heal(Kind::kLinkedCopy), "later");
+}
+
+TEST_F(UnreachableCommitTest, DoesNotReplaceALaterConditionalWrite) {
+  EXPECT_KNOWN_BUG("L101", read_label_after_heal(Kind::kConditionalPut) == "later");
+}
+
+TEST_F(DelayedWriteTest, CloseDoesNotCancelACommitThatAFenceRepeats) {
   receive_request();
   const MachineList& nodes = cluster_.get_nodes();
   requester_.is_abandoned = [&] {
-    MachineList others(nodes.begin() + 1, nodes.end());
-    others.push_back(&operator_);
-    partition_ = cluster_.add_partition({{&gateway_, nodes[0]}, others});
+    partition_ = cluster_.add_partition({{&gateway_}, {nodes.begin(), nodes.begin() + 3}});
     return false;
   };
   start_delayed_write(Kind::kPut);
+  cluster_.simulator.run_for(100ms);
+  ASSERT_EQ(read_label(), "delayed");
+  requester_.is_abandoned = [] { return true; };
+  // The start of an owner fences its group.
+  cluster_.crash_machine(*nodes.back(), CrashMode::kKill);
+  cluster_.start_machine(*nodes.back());
   cluster_.simulator.run_for(1s);
-  requester_.is_abandoned = nullptr;
-  ASSERT_TRUE(write_promptly(Kind::kConditionalPut, "later"));
   cluster_.remove_partition(partition_);
-  std::ignore = finish_delayed_write();
-  EXPECT_TRUE(cluster_.wait_until([&] { return read_label() == "delayed"; }, 5min));
+  EXPECT_TRUE(finish_delayed_write());
 }
 
 // `max_inversion` is the longest time by which a write has arrived before the one that it replaced.
