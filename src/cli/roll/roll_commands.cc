@@ -361,6 +361,7 @@ Result<Report> execute_roll(LongOperation& operation, const Arguments& arguments
     const NodeId id = *roll->nodes.begin();
     const NodeInfo& node = roll->map->get_node(id);
     if (!context.state.old_disk_id || !node.is_up) context.state.old_disk_id = node.disk_id;
+    context.state.replaces_refilling_disk |= arguments.is_specified("restart");
     const auto progress_by_node = context.fetch_progress({id});
     DODECA_RETURN_IF_ERROR(progress_by_node);
     context.detect_replaced_disk(progress_by_node->at(id));

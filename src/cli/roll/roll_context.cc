@@ -39,9 +39,9 @@ void RollContext::detect_replaced_disk(const NodeProgress& progress) {
   const NodeInfo& node = progress.info;
   const auto entry = state.nodes.find(node.name);
   const bool has_new_disk = entry != state.nodes.end() && entry->second.disk_id != node.disk_id;
+  const bool refills_new_disk = progress.is_refilling && !state.replaces_refilling_disk;
   // The new disk of an earlier run may have failed too.
-  if (node.disk_id != state.old_disk_id ||
-      (node.is_up && (has_new_disk || progress.is_refilling))) {
+  if (node.disk_id != state.old_disk_id || (node.is_up && (has_new_disk || refills_new_disk))) {
     state.nodes[node.name] = {.phase = NodePhase::kExecuted};
   }
 }

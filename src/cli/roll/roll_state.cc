@@ -51,6 +51,7 @@ Result<std::optional<RollState>> load_roll_state(const std::filesystem::path& di
       RollState state = json.get<RollState>();
       state.selected_nodes = json.value("selected_nodes", state.selected_nodes);
       state.is_finished = json.value("is_finished", false);
+      state.replaces_refilling_disk = json.value("replaces_refilling_disk", false);
       if (json.contains("old_disk_id")) state.old_disk_id = json.at("old_disk_id").get<DiskId>();
       return state;
     }
@@ -111,6 +112,7 @@ Status RollStateFile::save_state(const RollState& state) const {
   nlohmann::json json = state;
   json["selected_nodes"] = state.selected_nodes;
   json["is_finished"] = state.is_finished;
+  json["replaces_refilling_disk"] = state.replaces_refilling_disk;
   if (state.old_disk_id) json["old_disk_id"] = *state.old_disk_id;
   json["format_version"] = kFormatVersion;
   return replace_text_file(directory_ / kStateFileName, json.dump(2) + '\n', kPrivateFileMode);

@@ -36,7 +36,8 @@ struct RollState {
   bool is_finished = false;
   // Not saved: the nodes that this run has given up on or leaves out, with their machines' leases.
   std::set<std::string> failed_nodes;
-  std::optional<DiskId> old_disk_id;  // The disk that a swap replaces.
+  std::optional<DiskId> old_disk_id;     // The disk that a swap replaces.
+  bool replaces_refilling_disk = false;  // Otherwise a refill shows that the swap has happened.
 
   bool has_phase(const std::string& node, NodePhase phase) const {
     return nodes.contains(node) && nodes.at(node).phase == phase;

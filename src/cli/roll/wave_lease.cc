@@ -107,6 +107,13 @@ class WaveLease {
            select_min_piece_count(map, options_, context_.state, wave_) == min_piece_count_;
   }
 
+  // The leader renews the lease of a down node without an evaluation, but a swap erases its disk.
+  bool has_needed_disk(const ClusterMap& map, NodeId id) const {
+    const NodeInfo& node = map.get_node(id);
+    return !node.is_up && node.disk_id == context_.state.old_disk_id &&
+           evaluate_as_new_request(map, {id}, kWriteQuorum).outcome == AdmissionOutcome::kUnsafe;
+  }
+
   // Returns why a node of the wave itself must not get the lease yet, or the empty string.
   Result<std::string> find_obstacle(const ClusterMap& map) {
     const std::set<std::string> rebuilding_racks = find_rebuilding_racks(map);
@@ -119,7 +126,12 @@ class WaveLease {
     owns_all_leases_ = true;
     for (const auto& [id, progress] : *progress_by_node) {
       const NodeInfo& node = progress.info;
-      if (context_.state.owns_lease(node)) continue;
+      if (context_.state.owns_lease(node)) {
+        if (!has_needed_disk(map, id)) continue;
+        return node.name +
+               " is down, and its disk may have pieces that a group needs; start it, "
+               "or restore the other failed nodes";
+      }
       owns_all_leases_ = false;
       if (node.lease) {
         const std::string& reason = node.lease->reason;

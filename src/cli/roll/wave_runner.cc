@@ -37,7 +37,7 @@ class WaveRunner {
   Status run_steps(WaveTimes& times) {
     DODECA_RETURN_IF_ERROR(start_commands());
     if (Status status = wait_for_step(Step::kCommand, times.commands); !status) {
-      wait_for_commands();
+      wait_for_commands(status.error());
       return status;
     }
     Duration return_duration{};
@@ -96,7 +96,8 @@ class WaveRunner {
     }
     DODECA_RETURN_IF_ERROR(context_.save_state());
     deadline_ = operation_.get_time() + options_.node_timeout;
-    const bool is_per_node = options_.node_command.find("{node}") != std::string::npos;
+    const bool is_per_node =
+        expand_command(options_.node_command, {{"node", "n"}}) != options_.node_command;
     std::map<std::pair<std::uint32_t, std::string>, std::shared_ptr<RunningCommand>> commands;
     for (const NodeId id : select_nodes(Step::kCommand, Step::kCommand)) {
       const NodeInfo& info = nodes_[id].progress.info;
@@ -139,11 +140,16 @@ class WaveRunner {
     return {};
   }
 
-  // After an error, only a second signal ends a command halfway.
-  void wait_for_commands() {
+  // After an error, only a second signal ends a command halfway, so the leases must last.
+  void wait_for_commands(const Error& error) {
+    if (context_.check_interrupts_during_work()) {
+      operation_.print_line("{}: waiting for the running commands after an error: {}",
+                            context_.step_label, error.message);
+    }
     while (!select_nodes(Step::kCommand, Step::kCommand).empty() &&
            context_.check_interrupts_during_work()) {
       std::ignore = poll_commands();
+      std::ignore = context_.extend_leases(ids_);
       operation_.sleep_for(kRollPollInterval);
     }
   }
@@ -156,9 +162,9 @@ class WaveRunner {
       if (const std::string& message = node.command->failure.message; !message.empty()) {
         record_failure(node, message);
         node.settle_deadline = operation_.get_time() + options_.settle_time;
-        // A command that was ended at the deadline may go on remotely.
+        // A command that was ended at the deadline, or with an earlier run, may go on remotely.
         if (options_.expected_change == ExpectedChange::kNewDisk ||
-            operation_.get_time() >= deadline_)
+            context_.inherited_lease_nodes.contains(id) || operation_.get_time() >= deadline_)
           node.step = Step::kFailed;
         continue;
       }
