@@ -11,7 +11,7 @@
 The order of arrival is a constraint of that search: no write changes the latest version after an acknowledged one that arrived 300 ms later.
 Each round uses new keys, so a history has at most a few hundred operations, and the slowest search took 0.1 s. Each client draws one or two kinds of write, and one client writes only once, during the fault. Otherwise later writes would hide a loss.
 
-**On 0.4.0,** four runs of 42 rounds (96,675 operations) failed for 68 of 2,688 keys, besides wrong dates for most. Among those that were read:
+**On 0.4.0,** four runs of 42 rounds (96,675 operations) failed for 66 of 2,688 keys, besides wrong dates for most. Among those that were read:
 
 | Bug | Example |
 |---|---|
