@@ -39,8 +39,19 @@ void add_pieces(Report& report, const ObjectLocation& location) {
   report.add_table({"SLOT", "KIND", "NODE", "RACK", "PIECE", "NOTE"}, std::move(rows));
 }
 
-std::ptrdiff_t count_verified_pieces(const ObjectLocation& location) {
-  return std::ranges::count(location.pieces, true, &PieceLocation::has_verified_piece);
+// Returns nothing if too few owners have answered.
+std::optional<int> count_tail_pieces(const ObjectLocation& tail) {
+  if (tail.count_synced_owners() < kReadQuorum) return std::nullopt;
+  return tail.has_object() ? tail.get_verified_slots().size() : 0;
+}
+
+// The anchor of a head has none of the object's bytes, so only the tails count.
+std::optional<int> count_verified_pieces(const ObjectLocation& location,
+                                         const std::vector<ObjectLocation>& tails) {
+  if (tails.empty()) return location.get_verified_slots().size();
+  std::optional<int> count = kSlotCount;
+  for (const ObjectLocation& tail : tails) count = std::min(count, count_tail_pieces(tail));
+  return count;
 }
 
 Result<std::vector<ObjectLocation>> locate_tails(AdminClient& client, const WriteRecord& record,
@@ -51,28 +62,36 @@ Result<std::vector<ObjectLocation>> locate_tails(AdminClient& client, const Writ
         locate_object(client.get_connection(),
                       make_tail_key(record.key, record.blobs.front(), tails.size()), deadline));
     DODECA_RETURN_IF_ERROR(tail);
-    if (tail->record && tail->record->version->is_tombstone) {
-      tail->record.reset();
-      tail->pieces = {};
-    }
     tails.push_back(std::move(*tail));
   }
   return tails;
 }
 
-void add_tails(Report& report, const std::vector<ObjectLocation>& tails) {
+void add_tails(Report& report, const ObjectLocation& head,
+               const std::vector<ObjectLocation>& tails) {
   report.json["tails"] = Json::array();
   if (tails.empty()) return;
   TableRows rows;
   for (const ObjectLocation& tail : tails) {
-    const std::uint64_t size = tail.record ? tail.record->get_object_size() : 0;
-    report.json["tails"].push_back({{"placement_group", tail.group},
-                                    {"size_bytes", size},
-                                    {"verified_piece_count", count_verified_pieces(tail)}});
+    const std::uint64_t size = head.record->blobs.front().manifest->tails[rows.size()].size;
+    const std::optional<int> piece_count = count_tail_pieces(tail);
+    Json errors = Json::object();
+    std::vector<std::string> silent_nodes;
+    for (const PieceLocation& piece : tail.pieces) {
+      if (!piece.error) continue;
+      errors[silent_nodes.emplace_back(tail.map->get_node(piece.owner).name)] =
+          piece.error->message;
+    }
+    report.json["tails"].push_back(
+        {{"placement_group", tail.group},
+         {"size_bytes", size},
+         {"verified_piece_count", piece_count ? Json(*piece_count) : Json()},
+         {"errors", std::move(errors)}});
     rows.push_back({std::to_string(rows.size()), std::to_string(to_integer(tail.group)),
-                    format_size(size), std::to_string(count_verified_pieces(tail))});
+                    format_size(size), piece_count ? std::to_string(*piece_count) : "unknown",
+                    silent_nodes.empty() ? "" : "no answer from " + format_names(silent_nodes)});
   }
-  report.add_table({"TAIL", "GROUP", "SIZE", "VERIFIED PIECES"}, std::move(rows));
+  report.add_table({"TAIL", "GROUP", "SIZE", "VERIFIED PIECES", "NOTE"}, std::move(rows));
 }
 
 Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
@@ -91,41 +110,44 @@ Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
   DODECA_RETURN_IF_ERROR(location);
 
   const std::optional<WriteRecord>& record = location->record;
-  const bool exists = record && !is_deleted(*record->version);
+  const bool exists = location->has_object();
   const Result<std::vector<ObjectLocation>> tails =
       locate_tails(client, exists ? *record : WriteRecord(), deadline);
   DODECA_RETURN_IF_ERROR(tails);
-  auto verified_count = count_verified_pieces(*location);
-  for (const ObjectLocation& tail : *tails)
-    verified_count = std::min(verified_count, count_verified_pieces(tail));
-  Report report{.json = {{"epoch", location->map->epoch},
-                         {"bucket", bucket},
-                         {"key", key},
-                         {"placement_group", location->group},
-                         {"exists", exists},
-                         {"size_bytes", exists ? Json(record->get_object_size()) : Json()},
-                         {"etag", exists ? Json(record->version->attributes.etag) : Json()},
-                         {"verified_piece_count", verified_count}}};
+  const std::optional<int> verified_count = count_verified_pieces(*location, *tails);
+  Report report{
+      .json = {{"epoch", location->map->epoch},
+               {"bucket", bucket},
+               {"key", key},
+               {"placement_group", location->group},
+               {"exists", exists},
+               {"size_bytes", exists ? Json(record->get_object_size()) : Json()},
+               {"etag", exists ? Json(record->version->attributes.etag) : Json()},
+               {"verified_piece_count", verified_count ? Json(*verified_count) : Json()}}};
   report.add_line("{}/{} is in placement group {} at map version {}.", bucket, key,
                   to_integer(location->group), location->map->epoch);
-  if (const auto synced_count =
-          std::ranges::count(location->pieces, true, &PieceLocation::is_synced);
-      synced_count < kReadQuorum) {
+  if (const int synced_count = location->count_synced_owners(); synced_count < kReadQuorum) {
     report.exit_status = ExitStatus::kFailure;
     report.json["exists"] = nullptr;
     report.add_line("Whether it exists is unknown: {} synced owners answered, and {} are needed.",
                     synced_count, kReadQuorum);
   } else if (exists) {
-    report.add_line("Latest version: {}, ETag {}, modified {}; {} of 12 pieces verified.",
-                    format_size(record->get_object_size()), record->version->attributes.etag,
-                    format_timestamp(record->version->attributes.modification_time),
-                    verified_count);
+    report.add_line(
+        "Latest version: {}, ETag {}, modified {}; {}.", format_size(record->get_object_size()),
+        record->version->attributes.etag,
+        format_timestamp(record->version->attributes.modification_time),
+        verified_count
+            ? fmt::format("{} of 12 pieces verified", *verified_count)
+            : fmt::format(
+                  "its pieces are unknown, because fewer than {} synced owners of a tail answered",
+                  kReadQuorum));
+    if (!verified_count) report.exit_status = ExitStatus::kFailure;
   } else {
     report.add_text_line(record ? "The latest version is a deletion."
                                 : "No owner that answered has a version of it.");
   }
   add_pieces(report, *location);
-  add_tails(report, *tails);
+  add_tails(report, *location, *tails);
   return report;
 }
 
@@ -194,6 +216,7 @@ Report make_audit_report(const AuditReport& audit) {
                          {"damaged_piece_count", audit.damaged_piece_count},
                          {"failed_shard_count", audit.failed_shard_count},
                          {"partial_shard_count", audit.partial_shard_count},
+                         {"unchecked_object_count", audit.unchecked_object_count},
                          {"unreachable_nodes", unreachable_nodes},
                          {"damaged_pieces", Json::array()},
                          {"failed_shards", Json::array()}}};
@@ -214,6 +237,10 @@ Report make_audit_report(const AuditReport& audit) {
   if (audit.partial_shard_count > 0) {
     report.add_line("{} verified without the records of an unavailable owner.",
                     format_count(audit.partial_shard_count, "slot"));
+  }
+  if (audit.unchecked_object_count > 0) {
+    report.add_line("{} not checked, because too few owners answered.",
+                    format_count(audit.unchecked_object_count, "object"));
   }
   add_lost_objects(report, audit);
   add_audit_findings(report, audit);

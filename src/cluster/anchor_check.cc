@@ -17,8 +17,7 @@ bool can_prove_release(const GroupRoute& route) {
   return former_slots.size() < kDataSlotCount;
 }
 
-}  // namespace
-
+// Returns false once `owner_count` synced owners of the head lack the anchor of `tail`.
 Task<Result<bool>> check_anchor_in_use(ClusterConnection& connection, const GroupRoute& route,
                                        const TailId& tail, int owner_count) {
   bool is_in_use = false;
@@ -40,6 +39,8 @@ Task<Result<bool>> check_anchor_in_use(ClusterConnection& connection, const Grou
       co_await run_owner_round(connection, route, std::move(options), send, handle));
   co_return is_in_use;
 }
+
+}  // namespace
 
 // One owner answers for most tails. A round is not atomic: an owner that has answered can restore
 // the anchor for a late head from those that have not. The last round finds that head.

@@ -1,8 +1,11 @@
 #include "cluster/inspection.h"
 
-#include "cluster/anchor_check.h"
 #include "cluster/backoff.h"
+#include "cluster/deferred_object_check.h"
 #include "cluster/loss_check.h"
+#include "map/key_description.h"
+#include "record/tail_key.h"
+#include "record/version_history.h"
 
 namespace dodeca {
 namespace {
@@ -97,11 +100,8 @@ void merge_replies(const std::array<Result<LocateResponse>, kSlotCount>& replies
 Task<bool> is_key_lost(ClusterConnection& connection, ObjectKey key) {
   const Result<ObjectLocation> location = co_await locate_object(connection, key, kNoDeadline);
   if (!location || !location->record) co_return false;
-  SlotSet verified_slots;
-  for (int slot = 0; slot < kSlotCount; ++slot) {
-    if (location->pieces[slot].has_verified_piece) verified_slots.insert(slot);
-  }
-  if (!co_await has_undecodable_row(connection, *location->record, verified_slots)) co_return false;
+  if (!co_await has_undecodable_row(connection, *location->record, location->get_verified_slots()))
+    co_return false;
   // The blocks of a version also vanish after an overwrite.
   const Result<ObjectLocation> latest = co_await locate_object(connection, key, kNoDeadline);
   co_return latest.has_value() && latest->record &&
@@ -115,14 +115,15 @@ class ClusterAudit {
 
   Task<AuditReport> run() {
     report_.shard_count = connection_.get_map()->groups.size() * kSlotCount;
+    const std::size_t worker_count = std::max<std::size_t>(options_.max_concurrent_shards, 1);
     TaskScope scope;
-    for (std::size_t index = 0; index < std::max<std::size_t>(options_.max_concurrent_shards, 1);
-         ++index) {
-      scope.spawn(run_worker());
-    }
+    for (std::size_t index = 0; index < worker_count; ++index) scope.spawn(run_worker());
     co_await scope.join_all();
-    if (options_.fixity != nullptr) options_.fixity->finish_heads();
-    co_await attribute_lost_tails();
+    DeferredObjectCheck check(connection_, collector_, report_);
+    TaskScope check_scope;
+    for (std::size_t index = 0; index < worker_count; ++index)
+      check_scope.spawn(check.check_objects());
+    co_await check_scope.join_all();
     report_.map = connection_.get_map();
     co_return std::move(report_);
   }
@@ -138,23 +139,9 @@ class ClusterAudit {
       const std::uint64_t index = next_shard_index_++;
       const ShardId shard{GroupId(index / kSlotCount), SlotIndex(index % kSlotCount)};
       const bool is_finished = co_await audit_shard(shard);
-      if (options_.fixity != nullptr) options_.fixity->finish_shard(shard, !is_finished);
+      collector_.finish_shard(shard, !is_finished);
       if (++findings_[shard.group].finished_count == kSlotCount)
         co_await find_lost_keys(shard.group);
-    }
-  }
-
-  // A lost tail is a loss of its head, unless that has been deleted or replaced.
-  Task<> attribute_lost_tails() {
-    for (const ObjectKey& key : std::exchange(report_.lost_keys, {})) {
-      const std::optional<TailId> tail = parse_tail_key(key);
-      if (!tail) {
-        report_.lost_keys.insert(key);
-      } else if (tail->index) {
-        const GroupRoute route = make_route(connection_, tail->head_key);
-        if (co_await check_anchor_in_use(connection_, route, *tail, kReadQuorum) != false)
-          report_.lost_keys.insert(tail->head_key);
-      }
     }
   }
 
@@ -172,7 +159,11 @@ class ClusterAudit {
   // Returns whether it reached the end of the shard.
   Task<bool> audit_shard(ShardId shard) {
     Runtime& runtime = connection_.get_runtime();
-    AuditRequest request{.lists_objects = options_.fixity != nullptr || is_abandoned(shard.group)};
+    // Before feature version 5, an owner may list heads and tails only with all other objects.
+    const MapPointer map = connection_.get_map();
+    AuditRequest request{.lists_objects = options_.fixity != nullptr ||
+                                          is_group_abandoned(*map, shard.group) ||
+                                          map->header.feature_version < kFeatureVersion5};
     NodeId owner = kNoNode;
     Backoff backoff(5ms, 500ms);
     TimePoint progress_time = runtime.get_time();
@@ -214,25 +205,24 @@ class ClusterAudit {
            connection_.get_runtime().get_time() - start_time_ >= options_.retry_timeout;
   }
 
-  // No owner of such a group need have a damaged piece, although every object is lost.
-  bool is_abandoned(GroupId group) const {
-    return find_abandoned_slots(*connection_.get_map(), group).size() > kMaxMissingSlotCount;
-  }
-
   void add_page(ShardId shard, NodeId owner, const AuditResponse& page) {
+    const MapPointer map = connection_.get_map();
     std::map<ObjectKey, SlotSet>& damaged_slots = findings_[shard.group].damaged_slots_by_key;
-    if (is_abandoned(shard.group)) {
-      for (const AuditedRecord& entry : page.object_records)
-        damaged_slots.try_emplace(entry.record.key);
+    // No owner of such a group need have a damaged piece, although every object is lost.
+    const bool is_abandoned = is_group_abandoned(*map, shard.group);
+    for (const AuditedRecord& entry : page.object_records) {
+      if (is_abandoned)
+        damaged_slots.try_emplace(resolve_reported_key(*map, get_reported_key(entry.record)));
+      if (options_.fixity != nullptr || is_head_or_tail(entry.record))
+        collector_.add_record(shard, entry, connection_.get_runtime().get_wall_time());
     }
-    if (options_.fixity != nullptr)
-      options_.fixity->add_page(shard, page.object_records,
-                                connection_.get_runtime().get_wall_time());
     report_.record_count += page.record_count;
     report_.verified_bytes += page.verified_bytes;
     report_.partial_shard_count += page.has_missing_sources;
-    report_.lost_keys.insert(page.lost_keys.begin(), page.lost_keys.end());
-    for (const ObjectKey& key : page.damaged_keys) {
+    for (const ObjectKey& key : page.lost_keys)
+      report_.lost_keys.insert(resolve_reported_key(*map, key));
+    for (const ObjectKey& reported_key : page.damaged_keys) {
+      const ObjectKey key = resolve_reported_key(*map, reported_key);
       damaged_slots[key].insert(shard.slot);
       if (report_.damaged_piece_count++ < kMaxAuditListSize) {
         report_.damaged_pieces.push_back({key, shard, owner});
@@ -251,6 +241,8 @@ class ClusterAudit {
 
   ClusterConnection& connection_;
   AuditOptions options_;
+  FixityCollector head_collector_{[](const ObjectFixity& /*object*/) {}};
+  FixityCollector& collector_ = options_.fixity != nullptr ? *options_.fixity : head_collector_;
   TimePoint start_time_ = connection_.get_runtime().get_time();
   AuditReport report_;
   std::map<GroupId, GroupFindings> findings_;  // Of the groups that are being audited.
@@ -258,6 +250,20 @@ class ClusterAudit {
 };
 
 }  // namespace
+
+bool ObjectLocation::has_object() const { return record && !is_deleted(*record->version); }
+
+SlotSet ObjectLocation::get_verified_slots() const {
+  SlotSet slots;
+  for (int slot = 0; slot < kSlotCount; ++slot) {
+    if (pieces[slot].has_verified_piece) slots.insert(slot);
+  }
+  return slots;
+}
+
+int ObjectLocation::count_synced_owners() const {
+  return static_cast<int>(std::ranges::count(pieces, true, &PieceLocation::is_synced));
+}
 
 Task<Result<ObjectLocation>> locate_object(ClusterConnection& connection, ObjectKey key,
                                            TimePoint deadline) {

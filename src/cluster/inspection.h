@@ -17,6 +17,12 @@ struct PieceLocation {
 };
 
 struct ObjectLocation {
+  // Returns whether `record` exists and is neither a tombstone nor a delete marker.
+  bool has_object() const;
+  SlotSet get_verified_slots() const;
+  // Below kReadQuorum, `record` may be outdated or missing.
+  int count_synced_owners() const;
+
   MapPointer map;  // Resolves the node ids.
   GroupId group{};
   // The highest version on any owner that answered. It may be a tombstone.
@@ -42,7 +48,7 @@ struct FailedShard {
 };
 
 struct DamagedPiece {
-  ObjectKey key;
+  ObjectKey key;  // For the tail of an audited head, that of the head or its version.
   ShardId shard;
   NodeId owner = kNoNode;
 };
@@ -59,14 +65,18 @@ struct AuditReport {
   std::uint64_t damaged_piece_count = 0;
   // Shards that were verified without the records of some other owner.
   std::uint64_t partial_shard_count = 0;
-  std::set<ObjectKey> lost_keys;  // Every key that cannot be decoded.
+  // Objects whose head or tail had to be located, and had too few owners for that.
+  std::uint64_t unchecked_object_count = 0;
+  // Every object, version or part that cannot be decoded, or that lacks a tail.
+  std::set<ObjectKey> lost_keys;
   std::set<NodeId> unreachable_owners;
   std::vector<FailedShard> failed_shards;
   std::vector<DamagedPiece> damaged_pieces;
 
   // True if every stripe saved before the audit began has 12 verified pieces.
   bool is_clean() const {
-    return failed_shard_count == 0 && partial_shard_count == 0 && damaged_piece_count == 0;
+    return failed_shard_count == 0 && partial_shard_count == 0 && damaged_piece_count == 0 &&
+           unchecked_object_count == 0 && lost_keys.empty();
   }
 };
 

@@ -1,5 +1,7 @@
 #include "cluster/loss_check.h"
 
+#include "record/tail_key.h"
+
 namespace dodeca {
 namespace {
 
@@ -52,7 +54,7 @@ SlotSet find_abandoned_slots(const ClusterMap& map, GroupId group) {
 
 Task<bool> has_undecodable_row(ClusterConnection& connection, WriteRecord record,
                                SlotSet verified_slots) {
-  if (verified_slots.size() >= kDataSlotCount) co_return false;
+  if (verified_slots.size() >= kDataSlotCount || has_anchor(record)) co_return false;
   for (const BlobReference& blob : record.blobs) {
     const RowIndex end_row = get_row_count(blob.size);
     for (RowIndex row = 0; row < end_row; row += kRowsPerStep) {

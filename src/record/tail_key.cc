@@ -50,4 +50,10 @@ std::optional<TailId> parse_tail_key(const ObjectKey& key) {
                 index == kPinIndex ? std::nullopt : std::optional(index)};
 }
 
+bool has_anchor(const WriteRecord& record) {
+  if (record.blobs.size() != 1 || record.blobs.front().size != kAnchorContent.size()) return false;
+  const std::optional<TailId> tail = parse_tail_key(record.key);
+  return record.has_tails() || (tail && !tail->index);
+}
+
 }  // namespace dodeca

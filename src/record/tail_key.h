@@ -11,6 +11,8 @@ namespace dodeca {
 inline constexpr BucketId kTailBucket{0x7461'696c'7300'0000};
 
 inline constexpr std::size_t kMaxTailCount = 256;
+// The bytes of every anchor, so any owner can encode its block.
+inline constexpr std::string_view kAnchorContent = "a";
 
 // What the name of a key of kTailBucket says.
 struct TailId {
@@ -26,5 +28,11 @@ ObjectKey make_pin_key(const ObjectKey& head_key, const WriteId& unique_id);
 // Returns nothing for the key of a client.
 std::optional<TailId> parse_tail_key(const ObjectKey& key);
 std::optional<PlacementHash> parse_tail_placement(const ObjectKey& key);
+// Returns whether the only blob of `record` is an anchor: it is a head or a pin.
+bool has_anchor(const WriteRecord& record);
+// Returns whether `record` is a head or belongs to kTailBucket.
+inline bool is_head_or_tail(const WriteRecord& record) {
+  return record.has_tails() || record.key.bucket == kTailBucket;
+}
 
 }  // namespace dodeca

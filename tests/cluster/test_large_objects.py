@@ -128,6 +128,26 @@ def test_restored_version_outlives_the_one_that_it_links(start_cluster: ClusterF
     assert client.get_object(**restored)["Body"].read() == CONTENT
 
 
+def test_locate_fails_if_the_owners_of_a_tail_do_not_answer(start_cluster: ClusterFactory) -> None:
+    cluster = start_cluster("--nodes-per-rack=2", "--groups=16")
+    client = cluster.create_objects().client
+
+    def list_owners(key: str) -> set[str]:
+        return {piece["node"] for piece in locate_object(cluster, key)["pieces"]}
+
+    client.put_object(Bucket=BUCKET, Key="video", Body=CONTENT)
+    tail_owners = list_owners("video")
+    key = next(key for key in map(str, range(500)) if len(tail_owners - list_owners(key)) >= 5)
+    client.copy_object(Bucket=BUCKET, Key=key, CopySource=f"{BUCKET}/video")
+    killed_nodes = sorted(tail_owners - list_owners(key))[:5]
+    cluster.control_processes("kill", *killed_nodes)
+    result = cluster.run_command("object", "locate", BUCKET, key, "--json", check=False)
+    location = json.loads(result.stdout)
+    assert (result.returncode, location["verified_piece_count"]) == (EXIT_FAILURE, None)
+    assert location["tails"][0]["size_bytes"] == len(CONTENT)
+    assert location["tails"][0]["errors"].keys() >= set(killed_nodes)
+
+
 def test_copy_with_another_checksum_computes_it(cluster: ObservedCluster) -> None:
     client = cluster.create_objects().client
     upload_in_parts(client, "video")

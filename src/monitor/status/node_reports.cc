@@ -69,7 +69,7 @@ std::uint64_t check_lost_objects(const LeaderContext& context, const FailureDete
     const HeartbeatRequest* heartbeat = detector.find_heartbeat(id);
     if (heartbeat == nullptr || !context.map.get_node(id).is_up) continue;
     for (const ObjectKey& key : heartbeat->lost_keys) {
-      names.insert(describe_key(context.map, key));
+      names.insert(describe_key(context.map, resolve_reported_key(context.map, key)));
     }
     for (const auto& [group, count] : heartbeat->lost_count_by_group) {
       count_by_group[group] = std::max(count_by_group[group], count);

@@ -1,5 +1,6 @@
 #include "node/reconciliation/piece_verification.h"
 
+#include "record/tail_key.h"
 #include "record/version_history.h"
 #include "runtime/work_scheduler.h"
 
@@ -86,18 +87,20 @@ Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, Sh
     ++response.record_count;
     auto missing_row_ranges = list_missing_row_ranges({first_result, result});
     const bool is_intact = missing_row_ranges.empty();
-    if (lists_objects && is_object_or_version(record.key)) {
-      response.object_records.push_back({record, is_intact});
-      if (!is_intact)
-        response.object_records.back().missing_row_ranges = std::move(missing_row_ranges);
-    }
     if (is_intact) {
       for (const BlobReference& blob : record.blobs) {
         response.verified_bytes += get_piece_size(blob.size);
       }
-    } else if (const auto current = co_await store.fetch_write(shard, record.id);
-               !current || *current) {
+    } else {
+      // The blocks of a record also vanish with its removal.
+      const auto current = co_await store.fetch_write(shard, record.id);
+      if (current && !*current) continue;
       response.damaged_keys.push_back(get_reported_key(record));
+    }
+    if ((lists_objects || is_head_or_tail(record)) && is_object_or_version(record.key)) {
+      response.object_records.push_back({record, is_intact});
+      if (!is_intact)
+        response.object_records.back().missing_row_ranges = std::move(missing_row_ranges);
     }
   }
   co_return response;

@@ -11,7 +11,7 @@ Task<Result<bool>> verify_pieces(Store& store, ShardId shard, const WriteRecord&
 
 // Verifies the version records of `shard` from `first_id`, up to a bounded number of records and
 // bytes. A record whose pieces are missing gets `arrival_timeout` for them to arrive, since its
-// write may be in progress.
+// write may be in progress. Heads and tails are listed also without `lists_objects`.
 Task<Result<AuditResponse>> verify_shard_page(Runtime& runtime, Store& store, ShardId shard,
                                               WriteId first_id, Duration arrival_timeout,
                                               bool lists_objects = false);

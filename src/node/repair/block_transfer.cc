@@ -1,8 +1,10 @@
 #include "node/repair/block_transfer.h"
 
+#include "codec/blob_encoder.h"
 #include "codec/layout.h"
 #include "map/slot_holders.h"
 #include "node/repair/piece_decoder.h"
+#include "record/tail_key.h"
 #include "runtime/work_scheduler.h"
 
 namespace dodeca {
@@ -27,7 +29,28 @@ BlockRange take_range(const BlobReference& blob, std::span<const RowIndex>& rows
 }  // namespace
 
 Task<> BlockTransfer::add_write(const WriteRecord& record) {
+  // The missing anchor of a staged head may have been freed, and then that head must fail.
+  if (record.version && has_anchor(record)) return add_anchor(record);
   return add_item({.write = {record.id, record.get_state()}}, record.blobs, 0);
+}
+
+// Needs no other holder, so an anchor is never lost.
+Task<> BlockTransfer::add_anchor(const WriteRecord& record) {
+  TransferItem& item = items_.emplace_back(TransferItem{.write = {record.id, record.get_state()},
+                                                        .start_time = context_.runtime.get_time()});
+  const Result<RepairCause> cause = context_.find_cause(shard_);
+  if (!cause) {
+    item.status = Failure(cause.error());
+    co_return;
+  }
+  const BlobReference& anchor = record.blobs.front();
+  BlobEncoder encoder(anchor.layout);
+  Buffer content = Buffer::copy_from(kAnchorContent);
+  encoder.append_prefix(content);
+  encoder.end_blob();
+  BlocksBySlot blocks;
+  encoder.encode_next_row(anchor.id, blocks);
+  fetches_.spawn(store_range({anchor, 0, 1}, std::move(blocks[shard_.slot]), *cause, item));
 }
 
 Task<> BlockTransfer::add_unlinked_blob(UnlinkedBlob blob) {

@@ -54,6 +54,7 @@ class BlockTransfer {
   };
 
   Task<> add_item(TransferItem new_item, std::span<const BlobReference> blobs, RowIndex first_row);
+  Task<> add_anchor(const WriteRecord& record);
   bool is_batch_full() const;
   RowIndex get_max_batch_row_count() const;
   Task<> start_batch();

@@ -46,8 +46,8 @@ Task<Status> LossTracker::update_lost_version(const WriteRecord& record) {
     co_return {};
   }
   RecordStore& store = context_.store;
-  // A higher head does not replace a version of a history.
-  const ObjectKey key = find_version_key(record).value_or(record.key);
+  // A higher head does not replace a version of a history, and a link is no further version.
+  const ObjectKey key = find_version_key(record).value_or(get_reported_key(record));
   const Result<KeyState> state =
       co_await store.run_lookups([&] { return store.find_key_state(shard_.id, key); });
   DODECA_CO_RETURN_IF_ERROR(state);

@@ -1,6 +1,7 @@
 #include "node/services/audit_service.h"
 
 #include "map/availability.h"
+#include "map/key_description.h"
 #include "node/reconciliation/piece_verification.h"
 #include "node/repair/lost_objects.h"
 
@@ -52,6 +53,8 @@ Task<Result<AuditResponse>> AuditService::handle_request(AuditRequest request) {
       kAuditArrivalTimeout, request.lists_objects);
   if (response) {
     response->has_missing_sources = !*has_all_sources;
+    for (ObjectKey& key : response->damaged_keys)
+      key = resolve_reported_key(*node_.connection.get_map(), key);
     response->lost_keys =
         co_await select_lost_keys(node_.table, node_.store, repairer_, id, response->damaged_keys);
   }

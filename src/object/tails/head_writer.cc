@@ -11,11 +11,11 @@ HeadWriter::HeadWriter(Runtime& runtime, ObjectClient& client, ObjectKey head_ke
       client_(client),
       head_key_(std::move(head_key)),
       pin_key_(make_pin_key(head_key_, draw_write_id(runtime))),
-      anchor_{.size = 1, .manifest = std::move(manifest)} {}
+      anchor_{.size = kAnchorContent.size(), .manifest = std::move(manifest)} {}
 
 Task<Status> HeadWriter::create_pin() {
   const std::unique_ptr<ObjectWriter> writer = client_.begin_write(pin_key_);
-  DODECA_CO_RETURN_IF_ERROR(co_await writer->append(Buffer(std::string(anchor_.size, 'a'))));
+  DODECA_CO_RETURN_IF_ERROR(co_await writer->append(Buffer::copy_from(kAnchorContent)));
   DODECA_CO_RETURN_IF_ERROR(
       co_await writer->commit({.modification_time = runtime_.get_wall_time()}));
   anchor_.id = writer->get_version().tag.get_record_id();
