@@ -11,6 +11,10 @@ namespace {
 
 // An unread body of at most this size is discarded, which keeps the connection usable.
 constexpr std::uint64_t kMaxDiscardedSize = 256 * 1024;
+// Above the size of a socket's receive buffer.
+constexpr std::uint64_t kMaxReceivedSize = 8 << 20;
+// How long a response that may be ignored waits for a further request, which proves that.
+constexpr Duration kPipeliningTimeout = 100ms;
 constexpr Duration kLingerTimeout = 5s;
 constexpr Duration kMinRetransmissionTimeout = 200ms;
 // The AWS SDK for C++ has 3 s.
@@ -145,6 +149,8 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
     }
     co_return false;
   }
+  // The client would take the response for that to an earlier request.
+  if (withholds_responses_ && !is_response_ignored(*request)) co_return false;
   is_keep_alive_ &= request->is_keep_alive;
   is_continue_pending_ = request->expects_continue;
   remaining_body_timeout_ = kBodyTimeout;
@@ -160,6 +166,8 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
   is_processing_request_ = true;
   HttpResponse response = co_await handler_.handle_request(*request, *this);
   is_processing_request_ &= response.status < 400 && request->method != "OPTIONS";
+  if (!early_body_size_ && is_response_ignored(*request))
+    co_return co_await finish_unawaited_request(*request, std::move(response));
   if (!parser_.is_body_complete() &&
       (is_continue_pending_ || request->content_length.value_or(UINT64_MAX) > kMaxDiscardedSize)) {
     is_keep_alive_ = false;
@@ -176,6 +184,48 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
   co_await send_close_message();
   if (!parser_.is_body_complete() || parser_.has_input()) co_await close_gracefully();
   co_return false;
+}
+
+bool HttpConnection::is_response_ignored(const HttpRequest& request) const {
+  return request.method != "GET" && request.method != "HEAD" && !request.expects_continue &&
+         handler_.find_client_traits(request).ignores_write_responses;
+}
+
+// A socket that is closed with unread input, or that gets input after its close, sends a reset and
+// drops the requests that it has not sent yet. So a client that pipelines gets no further response.
+Task<bool> HttpConnection::finish_unawaited_request(const HttpRequest& request,
+                                                    HttpResponse response) {
+  bool is_body_complete = parser_.is_body_complete();
+  if (response.status < 400) {
+    is_body_complete = co_await discard_body();
+  } else if (request.is_keep_alive) {
+    is_body_complete = co_await discard_received_body();
+  }
+  if (!is_body_complete || !request.is_keep_alive) {
+    is_keep_alive_ = false;
+    std::ignore = parser_.shrink_input();
+    if (!withholds_responses_) std::ignore = co_await send_response(std::move(response), true);
+    // Reading the rest of the body would make a refused upload look successful.
+    stream_->reset_on_close(!is_body_complete);
+    if (is_body_complete) co_await send_close_message();
+    co_return false;
+  }
+  if (!withholds_responses_ && !parser_.has_input())
+    std::ignore = co_await receive_input(runtime_.get_time() + kPipeliningTimeout);
+  if (withholds_responses_ || parser_.has_input() ||
+      !co_await send_response(std::move(response), true) || !is_keep_alive_) {
+    withholds_responses_ = true;
+  }
+  // The client notices this only after a further request, which must be served too.
+  if (!is_keep_alive_) stream_->close_output();
+  co_await runtime_.yield_to_event_loop();
+  is_processing_request_ = false;
+  co_return true;
+}
+
+void HttpConnection::disable_keep_alive() {
+  is_keep_alive_ = false;
+  if (withholds_responses_) stream_->close_output();
 }
 
 Task<HttpResult<Buffer>> HttpConnection::read_next() {
@@ -242,10 +292,7 @@ Task<bool> HttpConnection::send_response(HttpResponse response, bool has_body) {
   // Set in advance, because the process may die within the body.
   if (needs_reset) stream_->reset_on_close(true);
   while (sent_size <= response.content_length) {
-    write_start_time_ = runtime_.get_time();
-    const Status status = co_await send_bytes(std::move(bytes));
-    write_start_time_ = kNoDeadline;
-    if (!status) break;
+    if (!co_await send_bytes(std::move(bytes))) break;
     if (sent_size == response.content_length) {
       if (needs_reset) stream_->reset_on_close(false);
       co_return true;
@@ -301,12 +348,21 @@ Task<bool> HttpConnection::discard_body() {
   co_return true;
 }
 
+Task<bool> HttpConnection::discard_received_body() {
+  for (std::uint64_t size = 0; !parser_.is_body_complete();) {
+    const HttpResult<Buffer> bytes = parser_.parse_body();
+    if (!bytes || (size += bytes->size()) > kMaxReceivedSize) co_return false;
+    if (bytes->empty() && !parser_.is_body_complete() &&
+        !co_await receive_input(runtime_.get_time()))
+      co_return false;
+  }
+  co_return true;
+}
+
 Task<> HttpConnection::wait_until_sent() {
   is_processing_request_ = false;
-  if (runtime_.get_time() < send_deadline_ && stream_->has_unsent_bytes()) {
-    write_start_time_ = runtime_.get_time();
+  if (runtime_.get_time() < send_deadline_ && stream_->has_unsent_bytes())
     co_await close_gracefully(send_deadline_);
-  }
 }
 
 // Follows only a complete response, so that a TLS client can detect a truncated one.

@@ -25,12 +25,11 @@ class HttpConnection : private HttpExchange {
   // Call before the destruction. Waits for a slow client to receive the end of its last response.
   Task<> wait_until_sent();
   // Makes the response that has not started yet the last one. It may belong to a later request.
-  void disable_keep_alive() { is_keep_alive_ = false; }
+  // A client that gets no responses gets the end of the output instead.
+  void disable_keep_alive();
   // False while the connection only waits for its client, as after a rejected request.
   bool is_processing_request() const { return is_processing_request_; }
   bool has_partial_request() const { return parser_.has_input(); }
-  // When the pending write of a response began, or kNoDeadline if there is none.
-  TimePoint get_write_start_time() const { return write_start_time_; }
 
  private:
   Task<HttpResult<Buffer>> read_next() override;
@@ -53,7 +52,12 @@ class HttpConnection : private HttpExchange {
   Task<Status> send_continue();
   Task<bool> send_response(HttpResponse response, bool has_body);
   Buffer format_header(const HttpResponse& response);
+  bool is_response_ignored(const HttpRequest& request) const;
+  // Like the end of serve_request, for a response that the client may never read.
+  Task<bool> finish_unawaited_request(const HttpRequest& request, HttpResponse response);
   Task<bool> discard_body();
+  // Like discard_body, but it waits for no input.
+  Task<bool> discard_received_body();
   Task<> send_close_message();
   Task<> close_gracefully(TimePoint min_deadline = {});
 
@@ -63,7 +67,8 @@ class HttpConnection : private HttpExchange {
   HttpParser parser_;
   bool is_keep_alive_ = true;
   bool has_announced_keep_alive_ = false;  // In the header of the last response.
-  TimePoint write_start_time_ = kNoDeadline;
+  // No response may follow, because the client reads none. Its requests are still served.
+  bool withholds_responses_ = false;
   bool is_stream_broken_ = false;
   bool is_continue_pending_ = false;
   bool is_processing_request_ = false;

@@ -134,6 +134,9 @@ enum class ProbeKind : std::uint8_t {
 struct ClientTraits {
   ProbeKind probe_kind = ProbeKind::kNone;
   bool ignores_short_body = false;  // It takes a FIN for the end of the body, so it needs a reset.
+  // It sends its next request or closes without reading the response to a write. Only a failure of
+  // the connection shows it an error.
+  bool ignores_write_responses = false;
 };
 
 class HttpHandler {

@@ -57,10 +57,6 @@ void HttpServer::close_inactive_sessions() {
         !session.connection.has_partial_request())
       sessions.push_back(&session);
   }
-  for (Session& session : busy_sessions_) {
-    if (session.connection.get_write_start_time() <= now - kBodyTimeout)
-      sessions.push_back(&session);
-  }
   for (Session* session : sessions) session->close();
 }
 

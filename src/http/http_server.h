@@ -19,8 +19,8 @@ class HttpServer {
   void disable_keep_alive();
   // For new connections.
   void enable_keep_alive() { is_keep_alive_enabled_ = true; }
-  // Closes the listener, and each connection after its last response, once it is idle or its client
-  // has stopped reading, or after `timeout`.
+  // Closes the listener, and each connection after its last response, once it is idle, or after
+  // `timeout`. A slow client has the same deadlines as without a stop.
   Task<> stop(Duration timeout);
 
  private:

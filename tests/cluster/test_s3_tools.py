@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.cluster import wait_until
 from support.disk_faults import hash_tree
 from support.objects import BOUNDARY_SIZES, MIB
 from support.observed_cluster import ClusterFactory, ObservedCluster
@@ -109,6 +110,27 @@ def test_ffmpeg_seeks_in_a_video_that_boto3_uploads_and_presigns(
     expected_hashes = hash_frames(str(video_path))
     assert len(re.findall("^0,", expected_hashes, re.MULTILINE)) == 3
     assert hash_frames(url) == expected_hashes
+
+
+def test_ffmpeg_publishes_a_stream_on_one_connection(degraded_cluster: ObservedCluster) -> None:
+    cluster, bucket, segment_count = degraded_cluster, "streams", 10
+    client = cluster.create_objects(bucket).client
+    statement = {"Action": "s3:PutObject", "Effect": "Allow", "Principal": "*",
+                 "Resource": f"arn:aws:s3:::{bucket}/*",
+                 "Condition": {"IpAddress": {"aws:SourceIp": "127.0.0.0/8"}}}
+    client.put_bucket_policy(
+        Bucket=bucket, Policy=json.dumps({"Version": "2012-10-17", "Statement": [statement]}))
+    run_tool(cluster, "ffmpeg", "-f", "lavfi", "-i", f"color=duration={segment_count}:rate=1",
+             "-c:v", "mpeg2video", "-g", "1", "-hls_time", "1", "-hls_list_size", "0",
+             "-method", "PUT", "-http_persistent", "1",
+             f"{cluster.read_description()['endpoints'][0]}/{bucket}/index.m3u8")
+
+    def is_published() -> bool:
+        if client.list_objects_v2(Bucket=bucket)["KeyCount"] < segment_count + 1:
+            return False
+        return b"ENDLIST" in client.get_object(Bucket=bucket, Key="index.m3u8")["Body"].read()
+
+    wait_until(is_published, "all segments and the last playlist are stored")
 
 
 def test_ffmpeg_plays_a_stream_that_a_bucket_policy_publishes(

@@ -80,7 +80,8 @@ ClientProfile find_client_profile(const HttpRequest& request) {
   // ffmpeg sends this header also with -user_agent.
   if (request.find_header("icy-metadata")) behaviors |= kClosesAfterRequest;
   if (is_recent_object_store(user_agent)) behaviors |= kDetectsTruncation;
-  return {.connection = {select_probe_kind(behaviors), (behaviors & kIgnoresShortBody) != 0},
+  return {.connection = {select_probe_kind(behaviors), (behaviors & kIgnoresShortBody) != 0,
+                         (behaviors & kClosesAfterRequest) != 0},
           .detects_truncation =
               (behaviors & kDetectsTruncation) != 0 && (behaviors & kIgnoresShortBody) == 0,
           .detects_error_documents = (behaviors & kDetectsErrorDocuments) != 0,

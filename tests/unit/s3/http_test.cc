@@ -198,7 +198,26 @@ TEST_F(HttpTest, StopServesTheRequestThatAnEarlierHeaderHasInvited) {
   ASSERT_TRUE(connection.send_bytes(format_request({"PUT", "/bucket/b"})));
   EXPECT_EQ(connection.read_response().headers["connection"], "close");
   simulator_.run_for(11s);
+  EXPECT_EQ(server_.get_connection_count(), 1);
+  // The paused download has the deadline that it has without a stop.
+  simulator_.run_for(3min);
   EXPECT_EQ(server_.get_connection_count(), 0);
+}
+
+// A proxy accepts a download in steps of over 1 MiB, however steadily its client reads.
+TEST_F(HttpTest, StopWaitsForASlowDownload) {
+  constexpr std::size_t kStepSize = 2 << 20;
+  const std::string content(8 << 20, 'a');
+  put_object("a", content);
+  TestConnection connection = open_connection();
+  ASSERT_TRUE(connection.send_bytes(format_request({"GET", "/bucket/a"})));
+  simulator_.run_for(1s);
+  server_process_.spawn(server_.stop(1h));
+  for (std::size_t size = kStepSize; size < content.size(); size += kStepSize) {
+    ASSERT_NO_FATAL_FAILURE(connection.receive_bytes(size));
+    simulator_.run_for(2min);
+  }
+  EXPECT_TRUE(connection.read_response().body == content);
 }
 
 TEST_F(HttpTest, DownloadFollowsTheClientAndClosesOnFailure) {

@@ -1,0 +1,20 @@
+# L114: ffmpeg exited 0 although the gateway had dropped its data
+
+**Found by** a model-run tester of clients and connectors, with unchanged ffmpeg behind the packaged HAProxy.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With `-http_persistent 1`, 1 or 2 of 10 HLS segments were stored, and the others were not logged | ffmpeg pipelines its uploads and closes. Our first response after that caused a reset, which failed our next send and destroyed the requests that its kernel or the proxy still held | Once such a client has pipelined a request, it gets no further response, and its connection is served to the end of its input |
+| Each planned restart lost a segment | After `Connection: close`, which ffmpeg never reads, the gateway read and discarded the next request | A drain ends the output instead, which ffmpeg sees after its next upload. The requests that still arrive are served |
+| A refused upload of 94 MB looked successful | The gateway read the rest for 5 s, so that the client could read the error | It resets the connection. On a persistent one, it first skips a body that has fully arrived, because further requests can follow it |
+| A stop cut downloads that read 16 KB in every second | It closed a connection whose write had blocked for 60 s. A proxy accepts bytes in steps of over 1 MB | That rule is deleted. A download has the same deadline as without a stop |
+
+**Rejected by reasoning.** Going on after a failed send is not enough, because the reset has then destroyed the unsent requests. Sending the responses when the connection is idle
+leaves some unread at the close, since ffmpeg drains only 1 KiB per upload. Sending none at all to a `Lavf` client would hang an HTTP proxy, which waits for each; so only pipelining proves that nobody reads.
+
+**Tests.** `UnreadResponseTest`, `HttpTest.StopWaitsForASlowDownload` and `test_ffmpeg_publishes_a_stream_on_one_connection`. `StopServesTheRequestThatAnEarlierHeaderHasInvited` asserted the close after 60 s,
+and now asserts the ordinary deadline. The tester's scripts store all segments in 5 of 5 runs with and without the proxy and across two restarts, and cut 0 of 6 downloads.
+
+**Cost, counted.** A client that has stopped reading delays a stop by 60 s plus its buffered bytes at 4 KiB/s, which is at most 36 minutes, instead of 60 s. `drain_timeout` still bounds that.
+Behind an HTTP proxy with persistent connections, the response to each write of ffmpeg is 100 ms later. ffmpeg repeats the upload after which it sees the end of the output, which can add a version.
+An error after the last byte still cannot reach it.
