@@ -1,5 +1,6 @@
 """Clients behind the packaged HAProxy."""
 
+import contextlib
 import http.client
 import json
 import os
@@ -8,7 +9,7 @@ import ssl
 import time
 from pathlib import Path
 
-from harness.cluster import wait_until
+from harness.cluster import JsonObject, wait_until
 from support.firewall import Firewall
 from support.haproxy import BALANCER_ADDRESS, SOURCE_HOST, run_haproxy
 from support.monitoring import MonitoringClient
@@ -84,3 +85,20 @@ def test_stop_of_a_gateway_fails_no_request(
             assert client.send_request("PUT", f"/{BUCKET}/key", b"value").status == 200
     wait_until(lambda: "stopped" in cluster.read_log("gw1").splitlines()[-1], "gw1 has stopped")
     cluster.stopped_names.add("gw1")
+
+
+def test_request_gets_503_while_no_gateway_is_ready(
+    firewall: Firewall, start_cluster: ClusterFactory
+) -> None:
+    cluster = start_cluster(*FLAGS)
+
+    def is_refused(balancer: JsonObject) -> bool:
+        # Until its health checks fail, HAProxy closes the connection.
+        with contextlib.suppress(ConnectionError):
+            response = HttpClient(balancer).send_request("PUT", f"/{BUCKET}/key", b"value")
+            return response.status == 503 and b"<Code>ServiceUnavailable</Code>" in response.body
+        return False
+
+    with run_haproxy(cluster) as balancer:
+        cluster.control_processes("stop", "gw1", "gw2")
+        wait_until(lambda: is_refused(balancer), "HAProxy responds with 503")
