@@ -113,8 +113,12 @@ class VersionPageBuilder {
       std::erase_if(versions, [&](const ListEntry& entry) { return entry.history_id < last_id; });
     if (last_id && versions.empty()) co_return Status{};
     const bool is_continued = name == query_.start_after_name;
-    const bool has_latest = (!is_continued || query_.start_after_id == kAboveHistory) &&
-                            (versions.empty() || !versions.front().is_common_prefix);
+    bool has_latest = versions.empty() || !versions.front().is_common_prefix;
+    if (has_latest && is_continued && query_.start_after_id != kAboveHistory) {
+      const Result<bool> is_latest = co_await resumes_at_latest_version(name, versions);
+      DODECA_CO_RETURN_IF_ERROR(is_latest);
+      has_latest = *is_latest;
+    }
     const bool has_object = !versions.empty() && !versions.front().extension->is_delete_marker;
     // The listing of the heads omits the name at which it begins.
     if (has_latest &&
@@ -124,6 +128,17 @@ class VersionPageBuilder {
     for (std::size_t index = 0; index < versions.size(); ++index)
       entries_.push_back({std::move(versions[index]), has_latest && index == 0});
     co_return Status{};
+  }
+
+  // The versions of `name` that earlier pages have listed may have been removed since.
+  Task<Result<bool>> resumes_at_latest_version(const std::string& name,
+                                               const std::vector<ListEntry>& versions) {
+    if (versions.empty() || (!entries_.empty() && entries_.back().name == name)) co_return false;
+    const auto head =
+        co_await client_.get_object_client().get_highest_version({query_.bucket, name});
+    DODECA_CO_RETURN_IF_ERROR(head);
+    co_return *head && !(*head)->is_tombstone &&
+        get_history_id(**head) == versions.front().history_id;
   }
 
   ObjectKey make_key(const std::string& name, const VersionId& id) const {
