@@ -126,9 +126,9 @@ Task<Result<bool>> RecordPuller::is_absent_write_obsolete(ShardId shard, const S
   // A later write with an earlier tag is a revision, a conditional write or a guard. The source may
   // have missed it, but not an unconditional base. A highest version from after the horizon is kept
   // and supersedes it.
-  // A higher head does not supersede a version.
-  const ObjectKey key =
-      is_unversioned(*record.version) ? record.key : find_version_key(record).value_or(record.key);
+  // A higher head does not supersede a version, nor a write from before the versioning.
+  const bool is_versioned = connection_.get_map()->find_versioning(record.key.bucket) != nullptr;
+  const ObjectKey key = is_versioned ? find_version_key(record).value_or(record.key) : record.key;
   const Result<std::optional<Tag>> tag = co_await fetch_highest_tag(source, key);
   DODECA_CO_RETURN_IF_ERROR(tag);
   if (*tag) {

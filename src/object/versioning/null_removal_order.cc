@@ -53,11 +53,6 @@ Task<Result<bool>> settle_versions(Proposer& proposer, bool has_object_lock) {
 
 }  // namespace
 
-bool precedes_null_removal(const Tag& head_tag, const Tag& removal_tag) {
-  return head_tag.epoch == removal_tag.epoch && head_tag.counter == removal_tag.counter &&
-         head_tag.write_id < removal_tag.write_id;
-}
-
 Task<Result<bool>> order_with_other_instances(Proposer& proposer, bool requires_latest_version) {
   const ObjectKey key = proposer.record.key;
   const MapPointer map = proposer.connection.get_map();

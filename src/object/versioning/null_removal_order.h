@@ -1,12 +1,9 @@
 #pragma once
 
 #include "object/consensus/proposer.h"
+#include "record/null_removal.h"
 
 namespace dodeca {
-
-// Returns whether the conditional successors of a head with `head_tag` would be superseded by the
-// removal of the null version that has `removal_tag`.
-bool precedes_null_removal(const Tag& head_tag, const Tag& removal_tag);
 
 // The changes of a version and the conditional writes of its name are ordered by different Paxos
 // instances. Each of these writes calls this within its promised ballot, before it checks its

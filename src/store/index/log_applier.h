@@ -114,8 +114,9 @@ class LogApplier {
                                                                   const WriteRecord& record);
   std::optional<Epoch> find_history_garbage_epoch(GroupId group, const WriteEntry& write);
   void collect_history_write(ShardStatus& shard, const WriteRecord& record, Epoch horizon);
-  // Returns whether the entry of the head has a record of the version `key`.
-  bool is_version_in_head(GroupId group, const ObjectKey& key);
+  // Returns whether the entry of the head has a record of the removed version, which a pull would
+  // restore, or one whose conditional successor `removal` would supersede if it returned.
+  bool is_removal_unfinished(GroupId group, const WriteRecord& removal);
   // Must follow when `record` leaves the entry of its head.
   void update_version_removal(ShardStatus& shard, const WriteRecord& record);
   // Takes `record`, whose write is being removed, out of `key` and of the entry of its version.

@@ -1,6 +1,7 @@
 // The part of LogApplier for names with a history. Each of their entries follows the rules of
 // record/supersession.h by itself, and a write stays as long as one entry has it.
 
+#include "record/null_removal.h"
 #include "store/index/log_applier.h"
 #include "store/index/version_keys.h"
 
@@ -59,11 +60,22 @@ void LogApplier::drop_history_version(ShardStatus& shard, ObjectKeyEntry& key, K
 void LogApplier::update_version_removal(ShardStatus& shard, const WriteRecord& record) {
   if (const std::optional<ObjectKey> key = find_version_key(record))
     update_lowest_versions(shard, *key, get_key_entry(shard.id.group, *key));
+  if (record.key.kind != KeyKind::kObject || !may_precede_null_removal(record.version->tag)) return;
+  const ObjectKey null_key = make_version_key(record.key, kNullVersionId);
+  update_lowest_versions(shard, null_key, get_key_entry(shard.id.group, null_key));
 }
 
-bool LogApplier::is_version_in_head(GroupId group, const ObjectKey& key) {
+bool LogApplier::is_removal_unfinished(GroupId group, const WriteRecord& removal) {
+  const ObjectKey& key = removal.key;
+  // A gateway can miss a removal that the owners of release 0.4.0 have collected.
+  const bool compares_tags =
+      key.version_id == kNullVersionId && tables_.index_header.format_version >= kFeatureVersion5;
   return std::ranges::any_of(
       get_key_entry(group, make_head_key(key)).versions, [&](const KeyVersion& version) {
+        if (compares_tags && may_precede_null_removal(version.tag) &&
+            precedes_null_removal(version.tag, removal.version->tag)) {
+          return true;
+        }
         const std::optional<WriteEntry>& write = tables_.get_entry(group, version.id).write;
         return write && find_version_key(tables_.decode_record(*write)) == key;
       });
@@ -73,19 +85,17 @@ void LogApplier::erase_from_entries(ShardStatus& shard, ObjectKeyEntry& key,
                                     const WriteRecord& record) {
   ObjectKeyEntry* version_key = find_version_entry(shard.id.group, key, record);
   erase_version(key, get_key_version(record));
-  if (version_key == nullptr) return;
-  erase_version(*version_key, get_key_version(record));
-  update_version_removal(shard, record);
+  if (version_key != nullptr) erase_version(*version_key, get_key_version(record));
+  if (version_key != nullptr || key.has_history) update_version_removal(shard, record);
 }
 
 std::optional<Epoch> LogApplier::find_history_garbage_epoch(GroupId group,
                                                             const WriteEntry& write) {
   const WriteRecord record = tables_.decode_record(write);
-  // Without the removal, an owner that gets the record of the head would restore its version.
   const bool is_removal = write.is_tombstone && record.key.kind == KeyKind::kVersion &&
                           record.version->kind != WriteKind::kWithdrawal;
   const bool is_collectable =
-      write.is_tombstone && !(is_removal && is_version_in_head(group, record.key));
+      write.is_tombstone && !(is_removal && is_removal_unfinished(group, record));
   std::optional<Epoch> min_epoch;
   for (const ObjectKeyEntry* entry : find_entries(group, record)) {
     const std::optional<Epoch> epoch = dodeca::find_garbage_epoch(

@@ -1,6 +1,7 @@
 #include "store/index/mutation_reads.h"
 
 #include "record/index_name.h"
+#include "record/null_removal.h"
 #include "store/index/obsolete_stages.h"
 #include "store/index/upload_parts.h"
 #include "store/index/version_keys.h"
@@ -22,6 +23,19 @@ void load_stored_write(IndexTables& tables, GroupId group, const WriteId& id) {
   if (write) load_own_rows(tables, group, tables.decode_record(*write));
 }
 
+// Loads the null version's entry, if that changes when `head` leaves its own.
+void load_null_removal(IndexTables& tables, GroupId group, const WriteRecord& head) {
+  if (head.key.kind != KeyKind::kObject || !head.version ||
+      !may_precede_null_removal(head.version->tag)) {
+    return;
+  }
+  const ObjectKey null_key = make_version_key(head.key, kNullVersionId);
+  for (const KeyVersion& version :
+       tables.object_keys.get_value(make_object_key(null_key, group)).versions) {
+    load_stored_write(tables, group, version.id);
+  }
+}
+
 // Loads the entry of `key` with its writes, and the same for their other entries up to `depth`.
 void load_history(IndexTables& tables, GroupId group, const ObjectKey& key, int depth) {
   for (const KeyVersion& version :
@@ -30,6 +44,7 @@ void load_history(IndexTables& tables, GroupId group, const ObjectKey& key, int 
     if (!write) continue;
     const WriteRecord record = tables.decode_record(*write);
     load_own_rows(tables, group, record);
+    load_null_removal(tables, group, record);
     const std::optional<ObjectKey> other_key =
         record.key == key ? find_version_key(record) : record.key;
     if (other_key && depth > 0) load_history(tables, group, *other_key, depth - 1);
@@ -59,6 +74,7 @@ void load_record(IndexTables& tables, GroupId group, const WriteRecord& record,
       load_history(tables, group, *version_key, 1);
     if (record.key.kind == KeyKind::kObject && !key.has_history)
       load_history(tables, group, make_version_key(record.key, kNullVersionId), 1);
+    load_null_removal(tables, group, record);
     if (record.key.kind == KeyKind::kVersion)
       load_history(tables, group, make_head_key(record.key), 1);
   }

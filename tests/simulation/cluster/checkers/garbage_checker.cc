@@ -1,6 +1,7 @@
 #include "simulation/cluster/checkers/garbage_checker.h"
 
 #include "map/settings.h"
+#include "record/null_removal.h"
 #include "record/version_history.h"
 #include "simulation/cluster/checkers/tail_checker.h"
 
@@ -17,11 +18,14 @@ bool is_highest_version(Store& store, ShardId shard, const WriteRecord& record) 
   return has_record(record.key) || (version_key && has_record(*version_key));
 }
 
-// Returns whether `record` removes a version that the head still shows, because its writer failed.
+// Returns whether `record` removes a version that the head still shows, because its writer failed,
+// or would supersede the next conditional write of the head.
 bool is_unfinished_removal(Store& store, ShardId shard, const WriteRecord& record) {
   const auto head =
       store.find_highest_version(shard, make_head_key(record.key)).value_or(std::nullopt);
-  return head && find_version_key(head->record) == record.key;
+  return head && (find_version_key(head->record) == record.key ||
+                  (record.key.version_id == kNullVersionId &&
+                   precedes_null_removal(head->record.version->tag, record.version->tag)));
 }
 
 Status check_shard(Store& store, ShardId shard) {
