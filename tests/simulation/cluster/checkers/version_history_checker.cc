@@ -49,6 +49,9 @@ bool apply_access(const VersionAccess& access, VersionAccess::Mode mode, Stack& 
                          ? std::ranges::find(stack, true, &StackEntry::is_null)
                          : std::ranges::find(stack, access.value, &StackEntry::value);
   if (entry == stack.end()) return access.outcome == kAbsent;
+  // A revision of the null version does not apply to a delete marker that has replaced it.
+  if (access.kind == kSetHold && entry->is_null && entry->is_delete_marker)
+    return access.outcome == kAbsent;
   if (access.kind == kRemove && entry->has_hold) return access.outcome == kLocked;
   if (access.kind == kSetHold) entry->has_hold = access.has_hold;
   if (access.kind == kRemove) stack.erase(entry);

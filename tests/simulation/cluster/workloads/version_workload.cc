@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "object/bucket_deletion.h"
 #include "simulation/cluster/harness/test_requester.h"
 
@@ -281,10 +283,12 @@ Task<Result<std::vector<VersionEntry>>> VersionWorkload::run_listing(
   VersionQuery query{.bucket = kBucket, .prefix = name_index ? make_key(*name_index).name : ""};
   const std::uint64_t start_time = ++sequence_number_;
   std::vector<VersionEntry> entries;
+  std::set<std::size_t> page_offsets;
   for (bool is_truncated = true; is_truncated;) {
     query.max_entry_count = draw_choice(random_, {1, 2, 3, 7, 100});
     const Result<VersionPage> page = co_await list_versions(client, list, query);
     DODECA_CO_RETURN_IF_ERROR(page);
+    page_offsets.insert(entries.size());
     entries.insert(entries.end(), page->entries.begin(), page->entries.end());
     is_truncated = page->is_truncated;
     if (!is_truncated) break;
@@ -296,9 +300,16 @@ Task<Result<std::vector<VersionEntry>>> VersionWorkload::run_listing(
   for (int index = name_index.value_or(0); index <= name_index.value_or(names_.size() - 1);
        ++index) {
     VersionListing listing{{}, start_time, end_time};
+    // Only a removal between two pages gives the later one a further latest version.
+    const bool overlaps_removal =
+        std::ranges::any_of(names_[index].history, [&](const VersionAccess& access) {
+          return access.kind == kRemove && access.end_time > start_time;
+        });
     for (const auto first = entry; entry != entries.end() && entry->name == make_key(index).name;
          ++entry) {
-      if (entry->is_latest != (entry == first))
+      const bool may_be_uncovered =
+          entry != first && overlaps_removal && page_offsets.contains(entry - entries.begin());
+      if (entry->is_latest != (entry == first) && !may_be_uncovered)
         cluster_.report.add_violation("versions: key={} has a wrong IsLatest", entry->name);
       listing.values.push_back(record_version(index, entry->etag, *entry->extension));
     }
