@@ -44,7 +44,8 @@ Result<Report> run_list(AdminClient& client, const Arguments& /*arguments*/) {
   return report;
 }
 
-Result<Report> run_set(AdminClient& client, const Arguments& arguments) {
+// Returns kAlreadyExists if another change of the bucket's settings has come between.
+Result<Report> try_set_quota(AdminClient& client, const Arguments& arguments) {
   const std::string name = arguments.get_text("bucket");
   const Result<MapPointer> map = client.fetch_map();
   DODECA_RETURN_IF_ERROR(map);
@@ -57,11 +58,21 @@ Result<Report> run_set(AdminClient& client, const Arguments& arguments) {
   apply_arguments(get_bucket_limits(), arguments, *limits);
   SectionChange change{name, bucket->second.id, std::string(QuotaSection::kName)};
   if (!limits->empty()) change.document = Buffer(serialize(*limits));
-  const auto response = client.call_leader(
-      ChangeBucketRequest{SetBucketConfiguration{std::move(change), client.get_origin()}});
+  const auto response = client.call_leader(ChangeBucketRequest{
+      SetBucketConfiguration{std::move(change), client.get_origin(), /*is_revocation=*/false,
+                             bucket->second.configuration_revision}});
   DODECA_RETURN_IF_ERROR(response);
   return make_change_report(ChangeResponse{.epoch = response->epoch,
                                            .message = fmt::format("Bucket {} is updated.", name)});
+}
+
+Result<Report> run_set(AdminClient& client, const Arguments& arguments) {
+  constexpr int kMaxAttemptCount = 16;
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<Report> report = try_set_quota(client, arguments);
+    if (!has_error_code(report, ErrorCode::kAlreadyExists) || attempt_count == kMaxAttemptCount)
+      return report;
+  }
 }
 
 }  // namespace

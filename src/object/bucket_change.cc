@@ -61,7 +61,7 @@ Task<Result<Epoch>> send_version3_request(ClusterConnection& connection,
                          "versioning needs feature_version={}; run dodeca cluster upgrade",
                          kFeatureVersion4);
   }
-  auto& [section, origin, is_revocation] = std::get<SetBucketConfiguration>(change);
+  auto& [section, origin, is_revocation, base_revision] = std::get<SetBucketConfiguration>(change);
   Result<std::vector<CorsRule>> rules = convert_to_version3_rules(section);
   DODECA_CO_RETURN_IF_ERROR(rules);
   co_return co_await send_request(

@@ -34,6 +34,9 @@ struct SetBucketConfiguration {
   ChangeOrigin origin;
   // The change can take access away, so it must be as durable as the revocation of a key.
   bool is_revocation = false;
+  // From kFeatureVersion5, the change returns kAlreadyExists unless the bucket has this
+  // configuration_revision.
+  std::optional<Epoch> base_revision;
 };
 
 // Returns kNotFound if the bucket is deleted, and kConditionFailed if object lock would be combined

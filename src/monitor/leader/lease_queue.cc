@@ -390,16 +390,14 @@ Task<Status> extend_leases(LeaderContext& context, NodeSet nodes, Duration durat
     DODECA_CO_RETURN_IF_ERROR(check_granted_lease(context.map.get_node(id)));
     const Duration remaining_duration = std::chrono::ceil<std::chrono::seconds>(
         *context.timers.get_deadlines(context.state, id).lease_expiry - context.get_time());
-    // After max_lease_duration was lowered, a commit would shorten such a lease.
-    if (remaining_duration > max_duration &&
-        context.map.get_node(id).lease->expiry_time > context.runtime.get_wall_time() + duration) {
-      continue;
-    }
-    nodes_by_duration[std::max(duration, std::min(remaining_duration, max_duration))].insert(id);
+    nodes_by_duration[std::max(duration, remaining_duration)].insert(id);
   }
   for (auto& [new_duration, ids] : nodes_by_duration) {
+    // After max_lease_duration was lowered. Release 0.4.0 would reject the command.
+    const bool is_remainder = new_duration > std::max(duration, max_duration);
+    if (is_remainder && context.map.header.feature_version < kFeatureVersion5) continue;
     DODECA_CO_RETURN_IF_ERROR(co_await context.commit_command(
-        command::ExtendLeases{std::move(ids), new_duration}, origin));
+        command::ExtendLeases{std::move(ids), new_duration, is_remainder}, origin));
   }
   co_return Status{};
 }

@@ -127,8 +127,10 @@ Task<Result<EpochResponse>> CatalogService::handle_request(ChangeBucketRequest r
     co_return EpochResponse{*epoch};
   }
   auto& setting = std::get<SetBucketConfiguration>(request.change);
+  if (context_.map.header.feature_version < kFeatureVersion5) setting.base_revision.reset();
   const Result<Epoch> epoch = co_await commit_catalog_command(
-      command::SetBucketConfiguration{std::move(setting.change)}, setting.origin);
+      command::SetBucketConfiguration{std::move(setting.change), setting.base_revision},
+      setting.origin);
   if (epoch && setting.is_revocation)
     DODECA_CO_RETURN_IF_ERROR(co_await verifier_.persist_map_on_nodes());
   co_return epoch.map([](Epoch value) { return EpochResponse{value}; });

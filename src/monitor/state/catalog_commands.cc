@@ -80,6 +80,13 @@ Status execute_command(CommandContext context, const command::DeleteBucket& comm
 }
 
 Status execute_command(CommandContext context, const command::SetBucketConfiguration& command) {
+  const auto bucket = context.map.buckets.find(command.change.bucket_name);
+  if (command.base_revision && bucket != context.map.buckets.end() &&
+      bucket->second.configuration_revision != command.base_revision) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "another request has changed bucket={} since base_revision={}", bucket->first,
+                      *command.base_revision);
+  }
   return apply_section_change(command.change, context.map, context.state.bucket_configurations);
 }
 

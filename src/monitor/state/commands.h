@@ -78,6 +78,8 @@ struct FinishBarrier {
 struct ExtendLeases {
   NodeSet nodes;
   Duration duration{};
+  // From kFeatureVersion5: `duration` is what remains of the leases, and may exceed the maximum.
+  bool is_remainder = false;
 };
 struct ReleaseLeases {
   NodeSet nodes;
@@ -199,6 +201,7 @@ struct SetReservedMonitor {
 // From kFeatureVersion4.
 struct SetBucketConfiguration {
   SectionChange change;
+  std::optional<Epoch> base_revision;  // From kFeatureVersion5. See protocol/bucket_protocol.h.
 };
 
 // From kFeatureVersion4. See protocol/bucket_protocol.h.

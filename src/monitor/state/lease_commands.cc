@@ -165,7 +165,8 @@ Status execute_command(CommandContext context, const command::FinishBarrier& com
 
 Status execute_command(CommandContext context, const command::ExtendLeases& command) {
   DODECA_RETURN_IF_ERROR(check_nodes(context.map, command.nodes));
-  DODECA_RETURN_IF_ERROR(validate_lease_duration(context.map, command.duration));
+  if (!command.is_remainder)
+    DODECA_RETURN_IF_ERROR(validate_lease_duration(context.map, command.duration));
   for (const NodeId id : command.nodes) {
     DODECA_RETURN_IF_ERROR(check_granted_lease(context.map.get_node(id)));
   }

@@ -77,6 +77,17 @@ TEST_F(BucketConfigurationTest, ChangeOfOneSectionKeepsTheOthersAndTheMapHasNoDo
   EXPECT_TRUE(state_.bucket_configurations.empty());
 }
 
+TEST_F(BucketConfigurationTest, OnlyOneChangeFollowsABaseRevision) {
+  apply_command(command::RaiseFeatureVersion{kFeatureVersion5});
+  const auto set_quota = [&](std::string document) {
+    return apply_command(command::SetBucketConfiguration{
+        {"1", BucketId{1}, "quota", Buffer(std::move(document))}, /*base_revision=*/0});
+  };
+  EXPECT_EQ(set_quota("a"), std::nullopt);
+  EXPECT_EQ(set_quota("b"), ErrorCode::kAlreadyExists);
+  EXPECT_TRUE(get_configuration("1") == BucketConfiguration({{"quota", Buffer("a")}}));
+}
+
 TEST_F(BucketConfigurationTest, SizeLimitsRefuseOnlyGrowth) {
   raise_feature_version();
   const std::string document(kMaxConfigurationSize - 1, 'a');
