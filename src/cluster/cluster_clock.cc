@@ -14,10 +14,8 @@ std::pair<WallTime, WallTime> ClockSamples::get_medians() const {
   return {times_[(times_.size() - 1) / 2], times_[times_.size() / 2]};
 }
 
-WallTime ClusterClock::convert_time(TimePoint time) const {
-  const Duration offset = get_local_offset();
-  return WallTime(time.time_since_epoch() +
-                  (is_far_from_median(offset) ? *median_offset_ : offset));
+bool ClusterClock::is_local_clock_wrong() const {
+  return median_offset_ && std::chrono::abs(get_local_offset() - *median_offset_) > kTolerance;
 }
 
 // An owner has read its clock at some time during the round. The estimate moves only as far as that
@@ -28,12 +26,7 @@ void ClusterClock::add_samples(const ClockSamples& samples) {
   const Duration min_offset = lower.time_since_epoch() - runtime_.get_time().time_since_epoch();
   const Duration max_offset =
       upper.time_since_epoch() - samples.get_start_time().time_since_epoch();
-  median_offset_ =
-      std::clamp(median_offset_ ? *median_offset_ : get_local_offset(), min_offset, max_offset);
-}
-
-bool ClusterClock::is_far_from_median(Duration offset) const {
-  return median_offset_ && std::chrono::abs(offset - *median_offset_) > kTolerance;
+  median_offset_ = std::clamp(get_offset(), min_offset, max_offset);
 }
 
 Duration ClusterClock::get_local_offset() const {

@@ -26,27 +26,28 @@ class ClockSamples {
   boost::container::static_vector<WallTime, kSlotCount> times_;  // Ascending.
 };
 
-// The time by which a process dates objects. It is the local wall time while that is within
-// kTolerance of the median of the owners, and otherwise that median. The median advances with the
+// The time by which a process dates objects: the median of the owners' clocks. It advances with the
 // monotonic clock between samples, so a step of the local wall clock does not move it.
 class ClusterClock {
  public:
-  static constexpr Duration kTolerance = 500ms;
+  static constexpr Duration kTolerance = 500ms;  // Of the local wall clock.
   // The median of this many owners is right if the 4 of a failure domain are wrong.
   static constexpr int kMinSampleCount = 9;
 
   explicit ClusterClock(Runtime& runtime) : runtime_(runtime) {}
 
   bool has_samples() const { return median_offset_.has_value(); }
-  bool is_local_clock_wrong() const { return is_far_from_median(get_local_offset()); }
+  bool is_local_clock_wrong() const;
   // Before the first samples, these return the local wall time.
   WallTime get_time() const { return convert_time(runtime_.get_time()); }
-  WallTime convert_time(TimePoint time) const;
+  WallTime convert_time(TimePoint time) const {
+    return WallTime(time.time_since_epoch() + get_offset());
+  }
   // Ignores fewer than kMinSampleCount samples.
   void add_samples(const ClockSamples& samples);
 
  private:
-  bool is_far_from_median(Duration offset) const;
+  Duration get_offset() const { return median_offset_ ? *median_offset_ : get_local_offset(); }
   Duration get_local_offset() const;
 
   Runtime& runtime_;

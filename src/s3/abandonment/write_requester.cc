@@ -58,7 +58,8 @@ std::optional<Duration> WriteRequester::get_header_age() const {
   const std::optional<WallSeconds> date =
       parse_amz_date(request_.find_header("x-amz-date").value_or(""));
   if (!date) return std::nullopt;
-  const WallSeconds arrival_time = truncate_to_seconds(convert_to_wall_time(start_time_));
+  const WallSeconds arrival_time =
+      truncate_to_seconds(runtime_.get_wall_time() - (runtime_.get_time() - start_time_));
   // An unsigned header may have any date, and Duration holds only 292 years.
   const auto age = std::clamp<std::chrono::seconds>(arrival_time - *date, -1h, 1h);
   // The truncation turns even the smallest negative age into -1 s.
