@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "cluster/clock_round.h"
 #include "command/long_operation.h"
 #include "http/dates.h"
 #include "object/versioning/bucket_restore.h"
@@ -78,6 +79,7 @@ class RestoreSummary {
 };
 
 Result<Report> run_restore(AdminClient& client, const Arguments& arguments) {
+  const TimePoint start_time = client.get_runtime().get_time();
   const Result<MapPointer> map = client.fetch_map();
   DODECA_RETURN_IF_ERROR(map);
   const std::string name = arguments.get_text("bucket");
@@ -91,16 +93,18 @@ Result<Report> run_restore(AdminClient& client, const Arguments& arguments) {
                           ? "not enabled, so it has no earlier versions"
                           : "suspended; enable it, so that the restore replaces no null version");
   }
-  const RestoreOptions options{bucket->second.id, arguments.get_text("prefix"),
-                               *parse_iso_date(arguments.get_text("to")),
-                               arguments.is_specified("dry-run")};
-  if (options.time > truncate_to_seconds(client.get_runtime().get_wall_time()))
+  ClusterConnection& connection = client.get_connection();
+  DODECA_RETURN_IF_ERROR(client.run_task(read_cluster_time(connection, {bucket->second.id, name})));
+  const RestoreOptions options{
+      bucket->second.id, arguments.get_text("prefix"), *parse_iso_date(arguments.get_text("to")),
+      arguments.is_specified("dry-run"), connection.get_clock().convert_time(start_time)};
+  if (options.time > truncate_to_seconds(connection.get_clock().get_time()))
     return make_error(ErrorCode::kInvalidArgument, "--to={} is in the future",
                       format_xml_date(options.time));
 
   LongOperation operation(client, arguments);
   operation.begin_wait();
-  BucketRestore restore(client.get_connection(), options);
+  BucketRestore restore(connection, options);
   RestoreSummary summary;
   Status status;
   while (status && !restore.is_finished()) {

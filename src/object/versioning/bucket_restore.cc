@@ -66,13 +66,14 @@ Task<Result<RestoreOutcome>> BucketRestore::restore_key(const KeyPlan& plan) {
   // The key may have been made private since, or its bucket may block public ACLs.
   const auto original_metadata = source->version.value_or(Version()).attributes.metadata;
   if (source->version) source->version->attributes.metadata.erase(kAclField);
+  const auto head = co_await objects_->get_highest_version({options_.bucket, latest.name});
+  DODECA_CO_RETURN_IF_ERROR(head);
+  if (!*head || is_changed(**head, plan)) co_return RestoreOutcome::kSkipped;
+  const auto& metadata = (*head)->attributes.metadata;
   if (exists && source->version && latest.etag == plan.source->etag &&
-      latest.size == plan.source->size) {
-    const Result<WriteRecord> present = co_await objects_->get_record(make_key(latest));
-    DODECA_CO_RETURN_IF_ERROR(present);
-    const auto& metadata = present->version->attributes.metadata;
-    if (metadata == original_metadata || metadata == source->version->attributes.metadata)
-      co_return RestoreOutcome::kUnchanged;
+      latest.size == plan.source->size &&
+      (metadata == original_metadata || metadata == source->version->attributes.metadata)) {
+    co_return RestoreOutcome::kUnchanged;
   }
   const RestoreOutcome outcome =
       source->version ? RestoreOutcome::kRestored : RestoreOutcome::kDeleted;
@@ -81,10 +82,24 @@ Task<Result<RestoreOutcome>> BucketRestore::restore_key(const KeyPlan& plan) {
       std::move(*source), [&](const ObjectAttributes* attributes) {
         if (attributes == nullptr) return !exists;
         return exists && attributes->etag == latest.etag &&
-               attributes->modification_time == latest.modification_time;
+               attributes->modification_time == latest.modification_time &&
+               attributes->metadata == metadata;
       });
   if (has_error_code(status, ErrorCode::kConditionFailed)) co_return RestoreOutcome::kSkipped;
   co_return status.map([&] { return outcome; });
+}
+
+// The id shows a write that keeps an earlier date, such as a tag change. The date shows a long
+// upload.
+bool BucketRestore::is_changed(const Version& head, const KeyPlan& plan) const {
+  // A later time is from a clock that was wrong.
+  const WallTime end_time = connection_.get_clock().get_time() + 1min;
+  const auto is_since_start = [&](WallTime time) {
+    return time > options_.start_time && time < end_time;
+  };
+  return get_history_id(head) != plan.latest.history_id ||
+         is_since_start(head.attributes.modification_time) ||
+         is_since_start(WallTime(std::chrono::microseconds(head.tag.get_record_id().timestamp_us)));
 }
 
 ObjectKey BucketRestore::make_key(const ListEntry& entry) const {

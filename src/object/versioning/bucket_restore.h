@@ -9,6 +9,7 @@ struct RestoreOptions {
   std::string prefix;
   std::chrono::sys_seconds time;  // The versions that are dated up to this second count.
   bool is_dry_run = false;
+  WallTime start_time;  // By the clock of the connection. Keys that change later are skipped.
 };
 
 enum class RestoreOutcome : std::uint8_t {
@@ -43,6 +44,8 @@ class BucketRestore {
   // Restores the plans from `next_index` on, which all workers share, and fills `keys`.
   Task<> run_worker(std::vector<RestoredKey>& keys, std::size_t& next_index);
   Task<Result<RestoreOutcome>> restore_key(const KeyPlan& plan);
+  // Returns whether `head` differs from the listed version, or was written since the start.
+  bool is_changed(const Version& head, const KeyPlan& plan) const;
   ObjectKey make_key(const ListEntry& entry) const;
 
   ClusterConnection& connection_;
