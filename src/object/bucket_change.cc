@@ -1,6 +1,8 @@
 #include "object/bucket_change.h"
 
 #include "bucket/cors_section.h"
+#include "bucket/lifecycle.h"
+#include "object/expiry/staged_expiries.h"
 
 namespace dodeca {
 namespace {
@@ -82,8 +84,14 @@ Task<Result<Epoch>> change_bucket(ClusterConnection& connection, ChangeBucketReq
                                       std::holds_alternative<SetBucketVersioning>(change)
                                   ? kMaxPersistenceTime
                                   : 0s;
-  co_return co_await send_with_arrival(connection, ChangeBucketRequest{std::move(change)},
-                                       requester, deadline, extra_time);
+  const Result<Epoch> epoch = co_await send_with_arrival(connection, ChangeBucketRequest{change},
+                                                         requester, deadline, extra_time);
+  if (!epoch || setting == nullptr || setting->change.section_name != LifecycleSection::kName)
+    co_return epoch;
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await connection.fetch_epoch(*epoch, connection.get_runtime().get_time() + kRetryTimeout));
+  DODECA_CO_RETURN_IF_ERROR(co_await end_bucket_expiries(connection, setting->change.bucket_id));
+  co_return epoch;
 }
 
 Task<Result<Epoch>> change_identity(ClusterConnection& connection, ChangeIdentityRequest request,

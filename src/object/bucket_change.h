@@ -8,7 +8,8 @@ namespace dodeca {
 
 // Has the leader commit `change`, and returns the resulting epoch. From kFeatureVersion4, it
 // returns kSuperseded instead of undoing a change of the bucket whose request arrived later than
-// that of `requester`, which may be null.
+// that of `requester`, which may be null. After a change of the lifecycle rules has succeeded,
+// nothing expires by the earlier ones.
 Task<Result<Epoch>> change_bucket(ClusterConnection& connection, ChangeBucketRequest::Change change,
                                   const Requester* requester);
 // The same for a user or a role. Requires: kFeatureVersion4.

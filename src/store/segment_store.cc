@@ -5,6 +5,7 @@
 #include "store/index/index_queries.h"
 #include "store/index/migration.h"
 #include "store/index/mutation_reads.h"
+#include "store/index/staged_expiry_set.h"
 #include "store/index/upload_parts.h"
 #include "store/recovery.h"
 #include "store/space/compaction.h"
@@ -369,6 +370,11 @@ Result<std::vector<GarbageWrite>> SegmentStore::list_garbage_writes(ShardId shar
                                                                     const GarbageWrite& first,
                                                                     std::size_t max_count) {
   return run_query(shard, query_garbage_writes, first, max_count);
+}
+
+Result<std::vector<WriteRecord>> SegmentStore::list_staged_expiries(ShardId shard,
+                                                                    BucketId bucket) {
+  return run_query(shard, query_staged_expiries, bucket);
 }
 
 Result<std::vector<RangeSummary>> SegmentStore::list_child_summaries(ShardId shard,

@@ -1,7 +1,11 @@
 #include "node/lifecycle/expiry_pass.h"
 
+#include "cluster/clock_round.h"
 #include "http/text.h"
-#include "object/multipart/multipart.h"
+#include "object/consensus/commands/abort.h"
+#include "object/consensus/commands/conditional_write.h"
+#include "object/consensus/commands/settlement.h"
+#include "object/write/ordered_write.h"
 #include "record/object_lock.h"
 #include "record/tag_revision.h"
 #include "runtime/work_scheduler.h"
@@ -52,10 +56,15 @@ void sort_from_latest(std::vector<ListEntry>& versions) {
   std::ranges::sort(versions, std::greater(), &ListEntry::history_id);
 }
 
+ObjectKey make_entry_key(const ObjectKey& head_key, const ListEntry& entry) {
+  return make_version_key(head_key, get_version_id(*entry.extension));
+}
+
 }  // namespace
 
-ExpiryPass::ExpiryPass(ClusterConnection& connection, Store& store, Scope scope)
-    : connection_(connection), store_(store), scope_(std::move(scope)) {}
+ExpiryPass::ExpiryPass(ClusterConnection& connection, Store& store, ExpiryThrottle& throttle,
+                       Scope scope)
+    : connection_(connection), store_(store), throttle_(throttle), scope_(std::move(scope)) {}
 
 Task<Status> ExpiryPass::run_scans() {
   co_await scan_index(
@@ -84,7 +93,7 @@ Task<> ExpiryPass::scan_index(KeyKind kind, bool (*is_selected)(const LifecycleR
                               EntryHandler handle_entry) {
   for (const std::string& prefix : list_scan_prefixes(scope_.lifecycle, is_selected)) {
     for (std::optional<std::string> name = prefix; name && scope_.is_current();) {
-      co_await runtime_.sleep_for(kPageInterval);
+      co_await wait_for_throttle(throttle_.page_time, kPageInterval);
       co_await runtime_.get_scheduler().wait_for_turn(WorkClass::kMaintenance,
                                                       WorkScheduler::kSliceCost);
       Result<ScanPage> page = co_await store_.run_lookups([&]() -> Result<ScanPage> {
@@ -123,8 +132,10 @@ Task<> ExpiryPass::expire_object(ListEntry entry) {
   };
   if (!co_await is_candidate(key, find_expiration)) co_return;
   const Result<WriteCondition> condition = co_await prepare_deletion(key, entry, find_expiration);
-  record_outcome(condition ? co_await objects_->delete_object(key, *condition)
-                           : Failure(condition.error()));
+  if (!condition) co_return record_outcome(Failure(condition.error()));
+  OrderedWrite write(context_, finisher_, key,
+                     std::make_unique<ConditionalWriteCommand>(*condition), nullptr);
+  record_outcome(co_await write.commit_expiry([this] { return confirm_rules(); }));
 }
 
 Task<> ExpiryPass::expire_upload(ListEntry entry) {
@@ -135,38 +146,69 @@ Task<> ExpiryPass::expire_upload(ListEntry entry) {
   if (!co_await is_candidate(key, find_expiration)) co_return;
   // The attributes of an upload never change, so the checks of its preparation suffice.
   const Result<WriteCondition> condition = co_await prepare_deletion(key, entry, find_expiration);
-  record_outcome(condition ? co_await abort_upload(*objects_, key) : Failure(condition.error()));
+  if (!condition) co_return record_outcome(Failure(condition.error()));
+  Status status = co_await run_expiry_abort(context_, key, [this] { return confirm_rules(); });
+  // As in abort_upload, full owners need the space of the parts.
+  if (has_error_code(status, ErrorCode::kNoSpace)) {
+    status = co_await confirm_rules();
+    if (status) status = co_await objects_->delete_object(key);
+  }
+  record_outcome(status);
 }
 
 Task<> ExpiryPass::expire_versions(std::vector<ListEntry> versions) {
   const ObjectKey key{scope_.bucket,
                       std::string(get_object_name(KeyKind::kVersion, versions.front().name))};
-  const auto get_key = [&](const ListEntry& entry) {
-    return make_version_key(key, get_version_id(*entry.extension));
-  };
   sort_from_latest(versions);
   std::set<ObjectKey> candidates;
   for (std::size_t index = 0; index < versions.size(); ++index) {
     const ExpirationFinder find_expiration = make_version_finder(key.name, versions, index);
-    if (co_await is_candidate(get_key(versions[index]), find_expiration))
-      candidates.insert(get_key(versions[index]));
+    if (co_await is_candidate(make_entry_key(key, versions[index]), find_expiration))
+      candidates.insert(make_entry_key(key, versions[index]));
   }
   if (candidates.empty()) co_return;
   // This node may lack the removal of a successor, or a version below a delete marker.
   const Result<std::vector<ListEntry>> history = co_await list_history(key);
   if (!history) co_return record_outcome(Failure(history.error()));
-  for (std::size_t index = 0; index < history->size(); ++index) {
-    const ListEntry& entry = (*history)[index];
-    if (!candidates.contains(get_key(entry))) continue;
-    const Result<WriteCondition> condition =
-        co_await prepare_deletion(key, entry, make_version_finder(key.name, *history, index));
-    if (!condition) {
-      record_outcome(Failure(condition.error()));
-      continue;
-    }
-    record_outcome(
-        (co_await versions_.remove_version(get_key(entry), *condition)).map([](const auto&) {}));
+  // The earliest is first, so that no removal changes the successors of another.
+  for (std::size_t index = history->size(); index-- > 0;) {
+    if (!candidates.contains(make_entry_key(key, (*history)[index]))) continue;
+    const Status status = co_await expire_version(key, *history, index);
+    record_outcome(status);
+    if (has_error_code(status, ErrorCode::kAlreadyExists)) break;
   }
+}
+
+Task<Status> ExpiryPass::expire_version(ObjectKey key, const std::vector<ListEntry>& history,
+                                        std::size_t index) {
+  const Result<WriteCondition> condition =
+      co_await prepare_deletion(key, history[index], make_version_finder(key.name, history, index));
+  DODECA_CO_RETURN_IF_ERROR(condition);
+  const VersionChangeOptions options{
+      .expiry_check = [&] { return check_successors(key, history, index); }};
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await versions_.remove_version(make_entry_key(key, history[index]), *condition, options));
+  co_return Status{};
+}
+
+Task<Status> ExpiryPass::check_successors(ObjectKey key, const std::vector<ListEntry>& history,
+                                          std::size_t index) {
+  DODECA_CO_RETURN_IF_ERROR(co_await confirm_rules());
+  // No rule tells more successors apart. A new version only adds to them.
+  std::size_t count = 1;
+  for (const LifecycleRule& rule : scope_.lifecycle.rules)
+    count = std::max<std::size_t>(count, rule.kept_noncurrent_count.value_or(0) + 1);
+  for (const ListEntry& entry : std::span(history).first(index).last(std::min(count, index))) {
+    const ObjectKey successor = make_entry_key(key, entry);
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await settle_key(context_, successor, [](const WriteRecord&) { return true; }));
+    const Result<WriteRecord> record = co_await objects_->get_record(successor);
+    if (record && get_history_id(*record->version) == entry.history_id) continue;
+    if (!has_error_code(record, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(record);
+    co_return make_error(ErrorCode::kAlreadyExists, "a client has removed a version of key={:?}",
+                         key.name);
+  }
+  co_return Status{};
 }
 
 Task<Result<std::vector<ListEntry>>> ExpiryPass::list_history(ObjectKey key) {
@@ -201,7 +243,7 @@ ExpiryPass::ExpirationFinder ExpiryPass::make_version_finder(std::string_view na
 }
 
 Task<bool> ExpiryPass::is_candidate(ObjectKey key, const ExpirationFinder& find_expiration) {
-  const WallTime now = runtime_.get_wall_time();
+  const WallTime now = connection_.get_clock().get_time();
   if (!has_expired(find_expiration(nullptr), now)) co_return false;
   co_await runtime_.get_scheduler().wait_for_turn(WorkClass::kMaintenance, 1);
   const auto shard = scope_.shards.find(get_group_of_key(*connection_.get_map(), key));
@@ -217,11 +259,12 @@ Task<bool> ExpiryPass::is_candidate(ObjectKey key, const ExpirationFinder& find_
 
 Task<Result<WriteCondition>> ExpiryPass::prepare_deletion(ObjectKey key, const ListEntry& entry,
                                                           ExpirationFinder find_expiration) {
-  co_await runtime_.sleep_for(std::max<Duration>(next_deletion_time_ - runtime_.get_time(), 0s));
-  next_deletion_time_ = runtime_.get_time() + kDeletionInterval;
-  const Result<WallTime> now = co_await versions_.read_cluster_time(std::move(key));
+  if (!scope_.is_current()) co_return make_condition_error();
+  co_await wait_for_throttle(throttle_.deletion_time, kDeletionInterval);
+  const Result<WallTime> now = co_await read_cluster_time(connection_, std::move(key));
   DODECA_CO_RETURN_IF_ERROR(now);
-  if (!scope_.is_current() || !has_expired(find_expiration(nullptr), runtime_.get_wall_time()))
+  if (!scope_.is_current() ||
+      !has_expired(find_expiration(nullptr), connection_.get_clock().get_time()))
     co_return make_condition_error();
   if (!has_expired(find_expiration(nullptr), *now))
     co_return make_error(ErrorCode::kUnavailable,
@@ -234,6 +277,18 @@ Task<Result<WriteCondition>> ExpiryPass::prepare_deletion(ObjectKey key, const L
     const TagMap tags = parse_tags(*attributes);
     return scope_.is_current() && has_expired(find_expiration(&tags), now);
   };
+}
+
+Task<Status> ExpiryPass::confirm_rules() {
+  DODECA_CO_RETURN_IF_ERROR(co_await connection_.refresh_map(runtime_.get_time() + kRetryTimeout));
+  if (!scope_.is_current()) co_return make_condition_error();
+  co_return Status{};
+}
+
+Task<> ExpiryPass::wait_for_throttle(TimePoint& next_time, Duration interval) {
+  const TimePoint time = std::max(next_time, runtime_.get_time());
+  next_time = time + interval;
+  return runtime_.sleep_until(time);
 }
 
 // A deletion is refused if a client has changed, locked or deleted its object meanwhile.

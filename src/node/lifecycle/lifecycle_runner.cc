@@ -1,8 +1,8 @@
 #include "node/lifecycle/lifecycle_runner.h"
 
+#include "cluster/clock_round.h"
 #include "common/log.h"
 #include "map/settings.h"
-#include "node/lifecycle/expiry_pass.h"
 
 namespace dodeca {
 namespace {
@@ -34,21 +34,33 @@ Task<> LifecycleRunner::run_passes() {
     std::map<BucketId, Coverage> coverages;
     for (const auto& [name, bucket] : connection_.get_map()->buckets) {
       if (bucket.configuration_revision == 0) continue;
-      names.push_back(name);
+      if (find_rules(name)) names.push_back(name);
       coverages.insert(coverages_.extract(bucket.id));
     }
     coverages_ = std::move(coverages);
-    for (std::string& name : names) co_await run_due_pass(std::move(name), get_day_length());
+    // The node's own clock must not delay its passes. After a failure, the last samples count.
+    if (!names.empty())
+      std::ignore =
+          co_await read_cluster_time(connection_, {{}, std::to_string(runtime.generate_random())});
+    for (std::string& name : names) task_.spawn(run_due_pass(std::move(name), get_day_length()));
   }
+}
+
+SectionCache::Pointer<LifecycleSection> LifecycleRunner::find_rules(
+    const std::string& bucket_name) {
+  return sections_
+      .find_section<LifecycleSection>(
+          connection_.get_map(), connection_.get_map_history().get_configurations(), bucket_name)
+      .value_or(nullptr);
 }
 
 Task<> LifecycleRunner::run_due_pass(std::string bucket_name, Duration day_length) {
   Runtime& runtime = connection_.get_runtime();
-  const auto lifecycle = sections_.find_section<LifecycleSection>(
-      connection_.get_map(), connection_.get_map_history().get_configurations(), bucket_name);
-  if (!lifecycle || *lifecycle == nullptr) co_return;
+  const auto lifecycle = find_rules(bucket_name);
+  if (!lifecycle) co_return;
   const ConfigurationId id = get_configuration_id(connection_.get_map()->buckets.at(bucket_name));
-  const std::int64_t day = runtime.get_wall_time().time_since_epoch() / day_length;
+  if (running_buckets_.contains(id.bucket)) co_return;
+  const std::int64_t day = connection_.get_clock().get_time().time_since_epoch() / day_length;
   Coverage& coverage = coverages_[id.bucket];
   if (coverage.revision != id.revision || coverage.day != day ||
       coverage.expiry_time <= runtime.get_time())
@@ -62,16 +74,18 @@ Task<> LifecycleRunner::run_due_pass(std::string bucket_name, Duration day_lengt
     return connection_.get_map_history().get_configurations().contains(id) &&
            parse_settings(connection_.get_map()->header).lifecycle_day_length == day_length;
   };
-  ExpiryPass pass(connection_, store_,
-                  {id.bucket, **lifecycle, day_length, std::move(shards), is_current});
+  ExpiryPass pass(connection_, store_, throttle_,
+                  {id.bucket, *lifecycle, day_length, std::move(shards), is_current});
+  running_buckets_.insert(id.bucket);
   const Status status = co_await pass.run_scans();
+  running_buckets_.erase(id.bucket);
   if (pass.get_deletion_count() > 0)
     log_info("lifecycle of bucket={} has expired deletion_count={} objects, versions and uploads",
              bucket_name, pass.get_deletion_count());
   if (status) co_return;
   log_warning("lifecycle of bucket={} is incomplete, and is repeated: {}", bucket_name,
               status.error().message);
-  coverage.expiry_time = runtime.get_time() + day_length / kRetriesPerDay;
+  coverages_[id.bucket].expiry_time = runtime.get_time() + day_length / kRetriesPerDay;
 }
 
 // One slot of each group is responsible, so the work is spread evenly, and waits for a stopped

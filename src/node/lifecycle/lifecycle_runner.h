@@ -1,12 +1,14 @@
 #pragma once
 
 #include "bucket/section_cache.h"
+#include "node/lifecycle/expiry_pass.h"
 #include "node/shard_table.h"
 
 namespace dodeca {
 
 // Applies the lifecycle rules in the groups for which this node is responsible: after each
-// midnight, after a change of the rules or of these groups, and again after a failure.
+// midnight, after a change of the rules or of these groups, and again after a failure. The
+// passes of different buckets run concurrently.
 class LifecycleRunner {
  public:
   LifecycleRunner(ClusterConnection& connection, Store& store, ShardTable& table);
@@ -23,6 +25,8 @@ class LifecycleRunner {
   };
 
   Task<> run_passes();
+  // Returns null if the bucket has no rules.
+  SectionCache::Pointer<LifecycleSection> find_rules(const std::string& bucket_name);
   Task<> run_due_pass(std::string bucket_name, Duration day_length);
   std::map<GroupId, ShardId> list_own_shards() const;
 
@@ -31,6 +35,8 @@ class LifecycleRunner {
   ShardTable& table_;
   SectionCache sections_;
   std::map<BucketId, Coverage> coverages_;
+  std::set<BucketId> running_buckets_;
+  ExpiryThrottle throttle_;
   TaskScope task_;
 };
 

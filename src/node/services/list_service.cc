@@ -33,7 +33,8 @@ Result<ListResponse> scan_store(Store& store, const ClusterMap& map, const Shard
 }  // namespace
 
 ListService::ListService(const ServiceContext& node) : node_(node) {
-  node_.register_client_handlers<ListRequest, ListPartsRequest, GetWallTimeRequest>(
+  node_.register_client_handlers<ListRequest, ListPartsRequest, ListStagedExpiriesRequest,
+                                 GetWallTimeRequest>(
       tasks_, [this](const auto& request) { return handle_request(request); });
 }
 
@@ -49,6 +50,16 @@ Task<Result<ListPartsResponse>> ListService::handle_request(const ListPartsReque
     return ListPartsResponse{shard.is_synced(), std::move(*parts)};
   };
   return node_.run_fenced_lookup(request.header, list_parts);
+}
+
+Task<Result<StagedExpiriesResponse>> ListService::handle_request(
+    const ListStagedExpiriesRequest& request) {
+  const auto list_stages = [this, &request](ShardState& shard) -> Result<StagedExpiriesResponse> {
+    auto stages = node_.store.list_staged_expiries(shard.id, request.bucket);
+    DODECA_RETURN_IF_ERROR(stages);
+    return StagedExpiriesResponse{shard.is_synced(), std::move(*stages)};
+  };
+  return node_.run_fenced_lookup(request.header, list_stages);
 }
 
 Task<Result<ListResponse>> ListService::handle_request(const ListRequest& request) {

@@ -1,13 +1,14 @@
 #pragma once
 
 #include "node/services/service_context.h"
+#include "protocol/expiry_protocol.h"
 #include "protocol/list_protocol.h"
 #include "protocol/multipart_protocol.h"
 #include "protocol/time_protocol.h"
 
 namespace dodeca {
 
-// Serves the listings of objects, uploads and parts.
+// Serves the listings of objects, uploads, parts and staged expiries.
 class ListService {
  public:
   explicit ListService(const ServiceContext& node);
@@ -21,6 +22,7 @@ class ListService {
   Task<Result<ListResponse>> handle_request(const ListRequest& request);
   Task<Result<GetWallTimeRequest::Response>> handle_request(const GetWallTimeRequest& request);
   Task<Result<ListPartsResponse>> handle_request(const ListPartsRequest& request);
+  Task<Result<StagedExpiriesResponse>> handle_request(const ListStagedExpiriesRequest& request);
 
   const ServiceContext node_;
   Semaphore running_scans_{kMaxRunningScanCount};

@@ -1,15 +1,16 @@
 #include "object/versioning/version_client.h"
 
-#include "cluster/owner_round.h"
+#include "cluster/clock_round.h"
 #include "object/bucket_change.h"
 #include "object/consensus/commands/conditional_write.h"
 #include "object/consensus/version_derivation.h"
+#include "object/expiry/staged_expiries.h"
 #include "object/list/listing.h"
 #include "object/versioning/head_refresh.h"
 #include "object/versioning/version_label.h"
 #include "object/write/ordered_write.h"
-#include "protocol/time_protocol.h"
 #include "record/object_lock.h"
+#include "record/staged_expiry.h"
 
 namespace dodeca {
 namespace {
@@ -21,8 +22,8 @@ constexpr int kMaxRevisionAttemptCount = 32;
 // A command of the Paxos instance of a kVersion key, which orders the locks and the removal.
 class VersionCommand : public WriteCommand {
  public:
-  VersionCommand(VersionClient& client, ObjectKey key, bool bypasses_governance)
-      : client_(client),
+  VersionCommand(ClusterConnection& connection, ObjectKey key, bool bypasses_governance)
+      : connection_(connection),
         key_(std::move(key)),
         lock_context_{.bypasses_governance = bypasses_governance} {}
 
@@ -36,7 +37,7 @@ class VersionCommand : public WriteCommand {
   Task<Status> check_record(WriteRecord record) {
     const Retention& retention = record.version->attributes.lock->retention;
     if (retention.mode != RetentionMode::kNone && retention.retain_until > lock_context_.now) {
-      const Result<WallTime> now = co_await client_.read_cluster_time(key_);
+      const Result<WallTime> now = co_await read_cluster_time(connection_, key_);
       DODECA_CO_RETURN_IF_ERROR(now);
       lock_context_.now = *now;
     }
@@ -54,7 +55,7 @@ class VersionCommand : public WriteCommand {
  private:
   virtual Status evaluate_record(const WriteRecord& record, const LockContext& context) = 0;
 
-  VersionClient& client_;
+  ClusterConnection& connection_;
   ObjectKey key_;
   LockContext lock_context_;
   Status refusal_;
@@ -62,12 +63,16 @@ class VersionCommand : public WriteCommand {
 
 class RemovalCommand final : public VersionCommand {
  public:
-  RemovalCommand(VersionClient& client, ObjectKey key, bool bypasses_governance,
+  RemovalCommand(ClusterConnection& connection, ObjectKey key, bool bypasses_governance,
                  WriteCondition condition)
-      : VersionCommand(client, std::move(key), bypasses_governance),
+      : VersionCommand(connection, std::move(key), bypasses_governance),
         condition_(std::move(condition)) {}
 
   Task<Status> extend_value(Proposer& proposer) override {
+    // The successors that justify an expiry also justify those of the earlier versions.
+    if (!is_expiry(proposer.record))
+      DODECA_CO_RETURN_IF_ERROR(
+          co_await end_version_expiries(proposer.context, proposer.record.key));
     Version removal = derive_replacing_version(proposer.paxos, proposer.record);
     removal.attributes.superseded_date = {};  // Owners merge only those of heads.
     // The removal supersedes any conditional write on its base, unless it has a condition, which
@@ -98,10 +103,10 @@ class RemovalCommand final : public VersionCommand {
 
 class VersionRevisionCommand final : public VersionCommand {
  public:
-  VersionRevisionCommand(VersionClient& client, ObjectKey key, bool bypasses_governance,
+  VersionRevisionCommand(ClusterConnection& connection, ObjectKey key, bool bypasses_governance,
                          const WriteRecord& base, AttributeUpdate update,
                          bool requires_latest_version)
-      : VersionCommand(client, std::move(key), bypasses_governance),
+      : VersionCommand(connection, std::move(key), bypasses_governance),
         history_id_(get_history_id(*base.version)),
         linked_blobs_(base.blobs),
         update_(std::move(update)),
@@ -179,12 +184,15 @@ Task<Result<std::optional<Version>>> VersionClient::remove_version(ObjectKey key
   Result<WriteRecord> record = co_await objects_.get_record(key);
   Status status = record.map([](const WriteRecord&) {});
   if (status) {
-    auto owned_command = std::make_unique<RemovalCommand>(*this, key, options.bypasses_governance,
-                                                          std::move(condition));
+    auto owned_command = std::make_unique<RemovalCommand>(
+        context_.connection, key, options.bypasses_governance, std::move(condition));
     RemovalCommand& command = *owned_command;
     OrderedWrite write(context_, finisher_, key, std::move(owned_command), options.requester);
     status = co_await command.check_record(std::move(*record));
-    if (status) status = co_await write.commit_tombstone();
+    if (status) {
+      status = co_await (options.expiry_check ? write.commit_expiry(options.expiry_check)
+                                              : write.commit_tombstone());
+    }
     if (status) removed_version = command.get_removed_version();
     if (!status) status = command.convert_error(status.error());
   }
@@ -212,8 +220,9 @@ Task<Result<Version>> VersionClient::revise_version(ObjectKey key, AttributeUpda
     DODECA_CO_RETURN_IF_ERROR(record);
     if (*version_key.version_id == kNullVersionId && record->version->extension->is_delete_marker)
       co_return make_error(ErrorCode::kNotFound, "a delete marker has replaced the null version");
-    auto owned_command = std::make_unique<VersionRevisionCommand>(
-        *this, version_key, options.bypasses_governance, *record, update, selects_latest);
+    auto owned_command = std::make_unique<VersionRevisionCommand>(context_.connection, version_key,
+                                                                  options.bypasses_governance,
+                                                                  *record, update, selects_latest);
     VersionRevisionCommand& command = *owned_command;
     OrderedWrite write(context_, finisher_, version_key, std::move(owned_command),
                        options.requester);
@@ -244,7 +253,6 @@ Task<Status> VersionClient::restore_version(WriteRecord source, WriteCondition c
   if (!source.version || is_deleted(*source.version))
     co_return co_await objects_.delete_object(key, is_allowed);
   ObjectAttributes& attributes = source.version->attributes;
-  attributes.modification_time = connection.get_runtime().get_wall_time();
   attributes.lock = {};
   OrderedWrite write(context_, finisher_, key,
                      std::make_unique<ConditionalWriteCommand>(is_allowed), nullptr);
@@ -260,29 +268,6 @@ Task<Result<WriteRecord>> VersionClient::read_version(ObjectKey key) {
 
 Task<Status> VersionClient::refresh_head(ObjectKey key) {
   return dodeca::refresh_head(context_.connection, std::move(key));
-}
-
-Task<Result<WallTime>> VersionClient::read_cluster_time(ObjectKey key) {
-  ClusterConnection& connection = context_.connection;
-  const TimePoint deadline = connection.get_runtime().get_time() + kRetryTimeout;
-  DODECA_CO_RETURN_IF_ERROR(co_await wait_for_placement(connection, deadline));
-  const GroupRoute route = make_route(connection, key);
-  std::vector<WallTime> times;
-  const auto send = [&](HolderIndex slot) {
-    return connection.get_rpc_client().prepare_call(route.holders[slot].address,
-                                                    GetWallTimeRequest{}, kReadRequestTimeout);
-  };
-  const auto handle = [&](HolderIndex /*slot*/, const GetWallTimeRequest::Response& response) {
-    times.push_back(response.time);
-    return ReplyOutcome::kAccepted;
-  };
-  const Status status =
-      co_await run_owner_round(connection, route, {.retry_deadline = deadline}, send, handle);
-  if (has_error_code(status, ErrorCode::kStaleEpoch))
-    co_return co_await read_cluster_time(std::move(key));
-  DODECA_CO_RETURN_IF_ERROR(status);
-  std::ranges::sort(times);
-  co_return times[(times.size() - 1) / 2];
 }
 
 }  // namespace dodeca

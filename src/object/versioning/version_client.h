@@ -4,6 +4,7 @@
 // key, and its writes add versions. The errors are those of ObjectClient.
 
 #include "object/consensus/pending_write_finisher.h"
+#include "object/expiry/expiry_check.h"
 #include "object/object_client.h"
 #include "protocol/bucket_protocol.h"
 #include "record/version_history.h"
@@ -15,6 +16,7 @@ struct VersionChangeOptions {
   Requester* requester = nullptr;
   // For the removal of several versions of a name. The caller then calls refresh_head once.
   bool defers_refresh = false;
+  ExpiryCheck expiry_check;  // Set for a removal by a lifecycle rule.
 };
 
 // Thread-confined. Only set_versioning may be called for a bucket that has never had versioning.
@@ -44,9 +46,6 @@ class VersionClient {
   // Whoever reports that a version is absent calls this first, because its removal may have failed
   // before it has changed the head.
   Task<Status> refresh_head(ObjectKey key);
-
-  // Returns the median time of the owners of `key`, which no single clock can change.
-  Task<Result<WallTime>> read_cluster_time(ObjectKey key);
 
   ObjectClient& get_object_client() const { return objects_; }
 

@@ -13,6 +13,7 @@ namespace dodeca::store {
 enum class KeyPrefix : char {
   kUsage = 'B',
   kHeader = 'C',
+  kStagedExpiry = 'D',
   kEntry = 'E',
   kGroup = 'G',
   kIncomplete = 'I',
@@ -185,7 +186,7 @@ struct KeyRange {
 // Returns the lowest key above `key`.
 std::string get_next_key(std::string_view key);
 KeyRange make_table_range(KeyPrefix prefix);
-// For kEntry and kIncomplete.
+// For kEntry, kIncomplete and kStagedExpiry.
 inline NumericKey make_id_key(KeyPrefix prefix, GroupId group, const WriteId& id) {
   return NumericKey(prefix, to_integer(group), id.timestamp_us, id.random);
 }

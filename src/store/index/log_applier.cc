@@ -5,6 +5,7 @@
 #include "common/rare_path.h"
 #include "store/index/mutation_reads.h"
 #include "store/index/obsolete_stages.h"
+#include "store/index/staged_expiry_set.h"
 #include "store/index/upload_parts.h"
 #include "store/index/version_keys.h"
 
@@ -193,6 +194,7 @@ Result<PutWriteResult> LogApplier::apply_write(ShardStatus& shard, const WriteRe
       // A checkpoint may have collected the head or the removal that had superseded it.
       if (version_key != nullptr && stored_record->version)
         register_version(shard, key, *stored_record);
+      if (record.version) set_staged_expiry_present(tables_, group, *stored_record, false);
       advance_write(shard, key, *entry.write, summarize_write(*stored_record), record, location);
     }
   }
@@ -242,6 +244,7 @@ void LogApplier::insert_write(ShardStatus& shard, ObjectKeyEntry& key, const Wri
     ++key.staged_write_count;
   }
   set_part_write_present(tables_, group, record, true);
+  set_staged_expiry_present(tables_, group, record, true);
 
   WriteEntry& write = tables_.modify_entry(group, record.id).write.emplace();
   write.incomplete_blob_count = std::ranges::count_if(record.blobs, [&](const BlobReference& blob) {
@@ -283,6 +286,7 @@ void LogApplier::remove_write(ShardStatus& shard, WriteId id, RemovalOptions opt
   update_summaries(shard, summarize_write(record), -1);
   tables_.usage.remove_record(shard.id, record);
   set_part_write_present(tables_, group, record, false);
+  set_staged_expiry_present(tables_, group, record, false);
   ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
   if (record.version) {
     erase_from_entries(shard, key, record);

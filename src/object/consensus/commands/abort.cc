@@ -1,6 +1,9 @@
 #include "object/consensus/commands/abort.h"
 
+#include "object/consensus/commands/withdrawal.h"
 #include "object/consensus/paxos_driver.h"
+#include "object/rounds/stage_round.h"
+#include "record/staged_expiry.h"
 #include "record/upload_tombstone.h"
 
 namespace dodeca {
@@ -53,24 +56,52 @@ class AbortCommand final : public KeyCommand {
   bool has_proposed_ = false;
 };
 
-}  // namespace
-
-Task<Status> run_abort(ReadContext& context, ObjectKey upload_key, Requester* requester) {
-  ClusterConnection& connection = context.connection;
+Task<Status> begin_abort(Proposer& proposer, ObjectKey upload_key) {
+  ClusterConnection& connection = proposer.connection;
   DODECA_CO_RETURN_IF_ERROR(
       co_await connection.probe_majority(connection.get_runtime().get_time() + kProbeTimeout));
   // The epoch of an outdated map may already be below the write horizon.
   DODECA_CO_RETURN_IF_ERROR(
       co_await connection.fetch_recent_map(connection.get_runtime().get_time() + kProbeTimeout));
-  Proposer proposer(context);
-  proposer.requester = requester;
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await proposer.begin_without_write({upload_key.bucket, upload_key.name}));
-  AbortCommand command(upload_key.upload_id);
+  co_return co_await proposer.begin_without_write({upload_key.bucket, upload_key.name});
+}
+
+Task<Status> choose_abort(Proposer& proposer, UploadId upload_id) {
+  AbortCommand command(upload_id);
   while (true) {
     Status status = co_await command.run_under_horizon(proposer);
     if (status || !proposer.refresh_horizon()) co_return status;
   }
+}
+
+}  // namespace
+
+Task<Status> run_abort(ReadContext& context, ObjectKey upload_key, Requester* requester) {
+  Proposer proposer(context);
+  proposer.requester = requester;
+  DODECA_CO_RETURN_IF_ERROR(co_await begin_abort(proposer, upload_key));
+  co_return co_await choose_abort(proposer, upload_key.upload_id);
+}
+
+Task<Status> run_expiry_abort(ReadContext& context, ObjectKey upload_key, ExpiryCheck check) {
+  ClusterConnection& connection = context.connection;
+  Proposer proposer(context);
+  DODECA_CO_RETURN_IF_ERROR(co_await begin_abort(proposer, upload_key));
+  WriteRecord stage{proposer.record.id,
+                    proposer.record.begin_epoch,
+                    upload_key,
+                    {},
+                    Version{.is_tombstone = true}};
+  mark_as_expiry(stage, connection.get_map()->header.feature_version);
+  proposer.refresh_horizon();
+  if (is_expiry(stage)) {
+    DODECA_CO_RETURN_IF_ERROR(co_await proposer.registers.run_round(
+        [&](const GroupRoute& route, bool) { return stage_record(connection, route, stage); }));
+  }
+  DODECA_CO_RETURN_IF_ERROR(co_await check());
+  DODECA_CO_RETURN_IF_ERROR(co_await choose_abort(proposer, upload_key.upload_id));
+  if (is_expiry(stage)) std::ignore = co_await commit_withdrawal(proposer, std::move(stage));
+  co_return Status{};
 }
 
 }  // namespace dodeca

@@ -12,19 +12,21 @@ namespace {
 // Lists a staged write in the value, so that its writer appends no entry for it.
 class VoidCommand final : public KeyCommand {
  public:
-  explicit VoidCommand(VoidWrite write) : write_(write) {}
+  VoidCommand(VoidWrite write, bool precedes_withdrawal)
+      : write_(write), precedes_withdrawal_(precedes_withdrawal) {}
 
   Task<Status> check_precondition(Proposer& /*proposer*/) override { co_return Status{}; }
 
   Task<Status> extend_value(Proposer& proposer) override {
     // The withdrawal needs a version above it.
-    if (proposer.paxos.is_latest_record_collected())
+    if (precedes_withdrawal_ && proposer.paxos.is_latest_record_collected())
       DODECA_CO_RETURN_IF_ERROR(co_await proposer.write_guard(get_absent_base(proposer.paxos)));
     co_return proposer.paxos.add_void_write(write_);
   }
 
  private:
   VoidWrite write_;
+  bool precedes_withdrawal_;
 };
 
 Task<Status> withdraw_below_latest_record(Proposer& proposer, WriteRecord stage) {
@@ -60,9 +62,16 @@ Task<Status> finish_or_withdraw_write(ReadContext& context, WriteRecord stage) {
   count_rare_path("owner ends an old stage");
   Proposer proposer(context);
   DODECA_CO_RETURN_IF_ERROR(co_await proposer.begin_without_write(stage.key));
-  VoidCommand command({stage.id, stage.begin_epoch});
+  VoidCommand command({stage.id, stage.begin_epoch}, /*precedes_withdrawal=*/true);
   DODECA_CO_RETURN_IF_ERROR(co_await run_key_command(proposer, command));
   co_return co_await withdraw_below_latest_record(proposer, std::move(stage));
+}
+
+Task<Status> finish_or_void_write(ReadContext& context, ObjectKey key, VoidWrite write) {
+  Proposer proposer(context);
+  DODECA_CO_RETURN_IF_ERROR(co_await proposer.begin_without_write(std::move(key)));
+  VoidCommand command(write, /*precedes_withdrawal=*/false);
+  co_return co_await run_key_command(proposer, command);
 }
 
 }  // namespace dodeca

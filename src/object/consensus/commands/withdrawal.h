@@ -19,4 +19,7 @@ Task<Status> withdraw_rejected_write(ReadContext& context, WriteRecord stage);
 // least the begin_epoch of `stage`.
 Task<Status> finish_or_withdraw_write(ReadContext& context, WriteRecord stage);
 
+// The same without the withdrawal, for a write without blobs whose ballots are those of `key`.
+Task<Status> finish_or_void_write(ReadContext& context, ObjectKey key, VoidWrite write);
+
 }  // namespace dodeca
