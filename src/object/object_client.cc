@@ -10,6 +10,7 @@
 #include "object/multipart/part_listing.h"
 #include "object/read/streaming_reader.h"
 #include "object/tails/tail_reader.h"
+#include "object/versioning/head_refresh.h"
 #include "object/write/ordered_write.h"
 #include "object/write/revision.h"
 #include "object/write/two_round_write.h"
@@ -21,7 +22,9 @@ namespace {
 class QuorumClient final : public ObjectClient {
  public:
   QuorumClient(ClusterConnection& connection, ObjectClientOptions options)
-      : context_{connection, std::move(options.cache)}, mark_policy_(options.mark_policy) {
+      : context_{connection, std::move(options.cache)},
+        mark_policy_(options.mark_policy),
+        publishes_revisions_(options.publishes_revisions) {
     connection.get_pause_detector().start_timer();
     context_.block_memory.reserver = std::move(options.block_reserver);
     if (context_.cache) {
@@ -49,10 +52,8 @@ class QuorumClient final : public ObjectClient {
   Task<Result<WriteRecord>> get_record(ObjectKey key, CachePolicy policy) override {
     Result<ReadResult> result = co_await read_latest_version(context_, key, kEmptyRange, policy);
     DODECA_CO_RETURN_IF_ERROR(result);
-    if (must_wait_for_deletion(key)) {
-      DODECA_CO_RETURN_IF_ERROR(
-          co_await wait_for_deletion_outcome(context_.connection, key.bucket));
-    }
+    if (needs_confirmation(result->record))
+      DODECA_CO_RETURN_IF_ERROR(co_await confirm_read(result->record));
     co_return std::move(result->record);
   }
 
@@ -69,10 +70,8 @@ class QuorumClient final : public ObjectClient {
                                                           CachePolicy policy) override {
     Result<ReadResult> result = co_await read_latest_version(context_, key, range, policy);
     DODECA_CO_RETURN_IF_ERROR(result);
-    if (must_wait_for_deletion(key)) {
-      DODECA_CO_RETURN_IF_ERROR(
-          co_await wait_for_deletion_outcome(context_.connection, key.bucket));
-    }
+    if (needs_confirmation(result->record))
+      DODECA_CO_RETURN_IF_ERROR(co_await confirm_read(result->record));
     if (result->record.has_tails() && result->interval.begin < result->interval.end)
       co_return co_await TailReader::open(context_, std::move(*result));
     co_return std::make_unique<StreamingReader>(context_, std::move(*result));
@@ -149,8 +148,25 @@ class QuorumClient final : public ObjectClient {
            is_bucket_marked_or_deleted(*context_.connection.get_map(), key.bucket);
   }
 
+  bool must_publish_revision(const ObjectKey& key) const {
+    return publishes_revisions_ && key.kind == KeyKind::kVersion;
+  }
+
+  bool needs_confirmation(const WriteRecord& record) const {
+    return must_wait_for_deletion(record.key) || must_publish_revision(record.key);
+  }
+
+  Task<Status> confirm_read(WriteRecord& record) {
+    ClusterConnection& connection = context_.connection;
+    if (must_wait_for_deletion(record.key))
+      DODECA_CO_RETURN_IF_ERROR(co_await wait_for_deletion_outcome(connection, record.key.bucket));
+    if (must_publish_revision(record.key)) co_return co_await publish_revision(connection, record);
+    co_return Status{};
+  }
+
   ReadContext context_;
   DeletionMarkPolicy mark_policy_;
+  bool publishes_revisions_;
   PendingWriteFinisher finisher_{context_};
 };
 

@@ -15,15 +15,19 @@
 #include "object/read/block_reservation.h"
 #include "object/requester.h"
 #include "protocol/multipart_protocol.h"
+#include "record/version_history.h"
 
 namespace dodeca {
 
 // What a condition sees of an object.
 struct ConditionSubject : ObjectAttributes {
   explicit ConditionSubject(const WriteRecord& record)
-      : ObjectAttributes(record.version->attributes), size(record.get_object_size()) {}
+      : ObjectAttributes(record.version->attributes),
+        size(record.get_object_size()),
+        history_id(get_history_id(*record.version)) {}
 
   std::uint64_t size;
+  VersionId history_id;
 };
 
 // Returns whether a write may replace the latest version, `object`, which is null if the key is
@@ -112,6 +116,7 @@ struct ObjectClientOptions {
   bool uses_read_copies = false;  // Has an effect only with `cache`, whose capacity may be 0.
   // For the blocks of open_object and of its readers beyond what their caller reserves.
   BlockReserver block_reserver;
+  bool publishes_revisions = true;  // See publish_revision. False only within a head's refresh.
 };
 
 // Thread-confined. It must outlive its readers and writers.

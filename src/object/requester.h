@@ -17,6 +17,13 @@ struct RequestArrival {
   TimePoint max_time;  // Certainly after the client began the request.
 };
 
+// The id that a client gets for its version before the write has ended.
+struct ReservedVersion {
+  // The history id of the head that the version must directly follow. Empty without an object.
+  std::optional<VersionId> base_id;
+  VersionId id;
+};
+
 // The client on whose behalf a write runs. It must outlive the write. A write without one is never
 // cancelled, and supersedes whatever its stage finds.
 class Requester {
@@ -29,8 +36,20 @@ class Requester {
   // Adds what is known of the client only after the stage.
   virtual void amend_attributes(ObjectAttributes& /*attributes*/) const {}
 
+  // Has no effect once the write's ballot has ended the reservation. Requires: the write is
+  // ordered.
+  void reserve_version(const ReservedVersion& version) {
+    if (!has_reservation_ended_) reserved_version_ = version;
+  }
+  void end_reservation() { has_reservation_ended_ = true; }
+  const std::optional<ReservedVersion>& get_reserved_version() const { return reserved_version_; }
+
  protected:
   ~Requester() = default;
+
+ private:
+  std::optional<ReservedVersion> reserved_version_;
+  bool has_reservation_ended_ = false;
 };
 
 // `requester` may be null.

@@ -38,6 +38,12 @@ inline VersionId get_history_id(const Version& version) {
   return get_history_id(version.tag, *version.extension);
 }
 
+// `head` may be null.
+inline std::optional<VersionId> find_history_id(const Version* head) {
+  return head != nullptr && !head->is_tombstone ? std::optional(get_history_id(*head))
+                                                : std::nullopt;
+}
+
 // Returns the id that clients see, and that its kVersion key has.
 inline VersionId get_version_id(const VersionExtension& extension) {
   return extension.is_null_version ? kNullVersionId : extension.history_id.value_or(kNullVersionId);

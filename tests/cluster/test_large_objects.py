@@ -4,6 +4,7 @@ import base64
 import hashlib
 import json
 import random
+import zlib
 from pathlib import Path
 from typing import Any
 
@@ -103,7 +104,13 @@ def test_rename_moves_no_bytes_and_its_deletion_frees_them(start_cluster: Cluste
         "LastModified": 0}
     assert client.get_object_tagging(Bucket="target", Key="copy")["TagSet"][0]["Value"] == "b"
     assert client.list_objects_v2(Bucket="target")["Contents"][0]["Size"] == len(CONTENT)
-    assert client.get_object(Bucket="target", Key="copy", PartNumber=1)["Body"].read() == CONTENT
+    # The composite checksum can be verified only with the source's parts.
+    assert b"".join(
+        client.get_object(Bucket="target", Key="copy", PartNumber=number)["Body"].read()
+        for number in range(1, len(PART_SIZES) + 1)) == CONTENT
+    parts = client.get_object_attributes(
+        Bucket="target", Key="copy", ObjectAttributes=["ObjectParts"])["ObjectParts"]["Parts"]
+    assert [part["Size"] for part in parts] == PART_SIZES
     verify_ranges(client, "copy", "target")
     client.delete_object(Bucket="target", Key="copy")
     wait_until(lambda: count_stored_objects(cluster) == 0, "the pieces are freed", 180)
@@ -156,6 +163,10 @@ def test_copy_with_another_checksum_computes_it(cluster: ObservedCluster) -> Non
     assert locate_object(cluster, "copy")["tails"] == []
     assert "ChecksumSHA256" in describe_object(client, "copy")
     verify_ranges(client, "copy")
+    client.copy_object(
+        Bucket=BUCKET, Key="copy", CopySource=f"{BUCKET}/video", ChecksumAlgorithm="CRC32")
+    checksum = base64.b64decode(describe_object(client, "copy")["ChecksumCRC32"])
+    assert checksum == zlib.crc32(CONTENT).to_bytes(4, "big")
 
 
 def test_reencoding_changes_nothing_for_clients(

@@ -17,6 +17,7 @@ from support.objects import KIB, MIB, capture_error
 from support.observed_cluster import EXIT_USAGE, ClusterFactory, ObservedCluster
 from support.s3_client import BUCKET, REGION, send_unsigned_request
 from support.users import create_user, make_policy
+from support.versions import list_versions, put_version, set_versioning
 
 DENIED = (403, "AccessDenied")
 UNKNOWN_KEY = (403, "InvalidAccessKeyId")
@@ -234,6 +235,19 @@ def test_key_expires_and_bad_arguments_create_none(
     description = cluster.read_description()
     wait_until(lambda: send_unsigned_request(description, "HEAD", url).status == 403, "it expires")
     assert capture_error(client.list_buckets) == UNKNOWN_KEY
+
+
+def test_early_response_of_a_paced_copy_names_both_versions(cluster: ObservedCluster) -> None:
+    account = cluster.create_objects().client
+    set_versioning(account, BUCKET, "Enabled")
+    source_id = put_version(account, BUCKET, "source", bytes(4 * MIB))
+    key = create_user(cluster, "bulk", make_policy("s3:*", "*"), "--byte-rate=1MiB/s")
+    response = connect(cluster, "s3", convert_key(key)).copy_object(
+        Bucket=BUCKET, Key="copy", CopySource=f"{BUCKET}/source")
+    assert int(response["ResponseMetadata"]["HTTPHeaders"]["content-length"]) > 128 * KIB
+    assert response["CopySourceVersionId"] == source_id
+    assert list_versions(account, BUCKET) == [
+        ("copy", response["VersionId"]), ("source", source_id)]
 
 
 def test_byte_rate_covers_uploads_copies_and_downloads(cluster: ObservedCluster) -> None:

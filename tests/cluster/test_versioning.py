@@ -2,8 +2,12 @@
 
 import datetime
 import json
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+import pytest
+from botocore.exceptions import ClientError
 
 from support.objects import capture_error
 from support.observed_cluster import ClusterFactory, ObservedCluster
@@ -81,6 +85,54 @@ def test_copies_uploads_and_tags_name_versions(shared_cluster: ObservedCluster) 
         assert client.get_object_tagging(**target)["TagSet"][0]["Value"] == version_id
         assert read_body(client, bucket, "key") == b"old"
         client.delete_object(VersionId=version_id, **target)
+
+
+@pytest.mark.parametrize(
+    ("status", "source_suffix"),
+    [("Enabled", ""), ("Suspended", ""), ("Suspended", "?versionId=null")],
+)
+def test_copy_to_the_same_key_undoes_no_concurrent_write(
+    shared_cluster: ObservedCluster, status: str, source_suffix: str
+) -> None:
+    client = create_boto_client(shared_cluster.read_description(), attempt_count=10)
+    bucket = create_versioned_bucket(client)
+    set_versioning(client, bucket, status)
+    with ThreadPoolExecutor(1) as executor:
+        for index in range(40):
+            key = f"key-{index}"
+            put_version(client, bucket, key, b"old")
+            write = executor.submit(put_version, client, bucket, key, b"new")
+            client.copy_object(
+                Bucket=bucket, Key=key, CopySource=f"{bucket}/{key}{source_suffix}",
+                MetadataDirective="REPLACE", Metadata={"mode": "644"})
+            write.result()
+            assert read_body(client, bucket, key) == b"new"
+
+
+def test_absent_object_names_its_delete_marker_during_removals(
+    shared_cluster: ObservedCluster,
+) -> None:
+    client = create_boto_client(shared_cluster.read_description(), attempt_count=10)
+    target = {"Bucket": create_versioned_bucket(client), "Key": "key"}
+    client.put_object(Body=b"", **target)
+
+    def add_and_remove_markers() -> None:
+        for _ in range(60):
+            client.delete_object(VersionId=client.delete_object(**target)["VersionId"], **target)
+
+    def read_until_done(operation: Callable[..., object]) -> None:
+        while not removals.done():
+            try:
+                operation(**target)
+            except ClientError as error:
+                metadata = error.response["ResponseMetadata"]
+                if metadata["HTTPStatusCode"] == 404:
+                    assert metadata["HTTPHeaders"].get("x-amz-delete-marker") == "true"
+
+    with ThreadPoolExecutor(5) as executor:
+        removals = executor.submit(add_and_remove_markers)
+        list(executor.map(read_until_done, [client.head_object, client.get_object] * 2))
+        removals.result()
 
 
 def test_batch_reports_markers_conditions_and_locks(shared_cluster: ObservedCluster) -> None:

@@ -67,7 +67,12 @@ Task<Status> Proposer::write_guard(Tag base) {
 }
 
 void Proposer::append_own_entry(Version version, bool has_stored_base) {
-  label_version(*connection.get_map(), record.key, version, paxos.find_object());
+  const WriteRecord* base = paxos.find_object();
+  const bool has_reserved_id = requester != nullptr && requester->get_reserved_version();
+  label_version(*connection.get_map(), record.key, version,
+                has_reserved_id ? requester->get_reserved_version()->id
+                                : derive_history_id(base != nullptr ? &*base->version : nullptr,
+                                                    version.tag.get_record_id()));
   WriteRecord write = record;
   write.version = std::move(version);
   paxos.append_own_entry(std::move(write), has_stored_base);

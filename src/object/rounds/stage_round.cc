@@ -1,5 +1,7 @@
 #include "object/rounds/stage_round.h"
 
+#include "record/version_history.h"
+
 namespace dodeca {
 namespace {
 
@@ -50,7 +52,8 @@ Task<Status> run_stage_round(ClusterConnection& connection, const GroupRoute& ro
 
 Task<Status> stage_record(ClusterConnection& connection, const GroupRoute& route,
                           WriteRecord record) {
-  record.is_staged_deletion = std::exchange(record.version, {})->is_tombstone;
+  const Version version = *std::exchange(record.version, {});
+  record.is_staged_deletion = is_deleted(version) || version.extension->is_link;
   RecordTransfer transfer(connection, /*may_be_stored=*/true);
   // Owners report the progress and the outcome of a repair only for linked blobs.
   if (!record.blobs.empty() && record.blobs.front().id == record.id) {

@@ -46,6 +46,7 @@ Task<Status> link_tails(ObjectClient& client, const WriteRecord& source, const H
 Task<Result<Version>> write_linked_copy(Runtime& runtime, ObjectClient& client,
                                         const WriteRecord& source, LinkedCopy copy) {
   TailManifest manifest{.tails = source.blobs.front().manifest->tails,
+                        .part_runs = std::move(copy.part_runs),
                         .has_long_runs = has_long_runs(source)};
   if (!source.has_tails())
     manifest.tails = {{compute_placement_hash(source.key), source.get_object_size()}};

@@ -9,6 +9,7 @@ struct LinkedCopy {
   ObjectAttributes attributes;
   WriteCondition condition;
   Requester* requester = nullptr;
+  std::vector<PartRun> part_runs;  // Empty if the copy has one part.
 };
 
 // Saves a copy of `source`, which a read has returned, without moving its bytes. It is a head,

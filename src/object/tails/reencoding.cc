@@ -15,22 +15,9 @@ namespace {
 constexpr std::uint64_t kMinReencodedSize = 64 << 20;
 constexpr std::uint64_t kMinLongStripeSize = 32 << 20;
 constexpr std::uint64_t kMaxUnspreadSize = std::uint64_t{5} << 30;
-// Every read of a head transfers its manifest from 8 owners.
-constexpr std::size_t kMaxPartRunCount = 256;
 // The last two pieces of a write may arrive late.
 constexpr int kMaxVerificationCount = 5;
 constexpr Duration kVerificationRetryDelay = 2s;
-
-std::vector<PartRun> list_part_runs(const WriteRecord& record) {
-  if (record.has_tails()) return record.blobs.front().manifest->part_runs;
-  std::vector<PartRun> runs;
-  if (!record.version->attributes.upload_id) return runs;
-  for (const BlobReference& blob : record.blobs) {
-    if (runs.empty() || runs.back().part_size != blob.size) runs.push_back({blob.size});
-    ++runs.back().part_count;
-  }
-  return runs;
-}
 
 TailManifest plan_manifest(Runtime& runtime, const WriteRecord& record,
                            const ReencodingOptions& options) {
@@ -170,6 +157,17 @@ class Reencoding {
 };
 
 }  // namespace
+
+std::vector<PartRun> list_part_runs(const WriteRecord& record) {
+  if (record.has_tails()) return record.blobs.front().manifest->part_runs;
+  std::vector<PartRun> runs;
+  if (!record.version->attributes.upload_id) return runs;
+  for (const BlobReference& blob : record.blobs) {
+    if (runs.empty() || runs.back().part_size != blob.size) runs.push_back({blob.size});
+    ++runs.back().part_count;
+  }
+  return runs;
+}
 
 bool has_long_runs(const WriteRecord& record) {
   if (record.has_tails()) return record.blobs.front().manifest->has_long_runs;

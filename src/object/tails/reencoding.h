@@ -6,6 +6,9 @@
 
 namespace dodeca {
 
+// Every read of a head transfers its manifest from 8 owners.
+inline constexpr std::size_t kMaxPartRunCount = 256;
+
 struct ReencodingOptions {
   BlobLayout layout = kLongestLayout;
   std::uint64_t min_tail_size = 256 << 20;  // Each tail but the last has a multiple of it.
@@ -14,6 +17,8 @@ struct ReencodingOptions {
   std::function<Task<>(std::uint64_t size)> pace_bytes;
 };
 
+// Returns nothing unless `record` is a multipart object.
+std::vector<PartRun> list_part_runs(const WriteRecord& record);
 // Returns whether a re-encoding would gain little: `record` is small, or it has runs of at least
 // 4 MiB and no more bytes in one group than a PUT has.
 bool has_long_runs(const WriteRecord& record);

@@ -6,6 +6,7 @@
 #include "object/list/listing.h"
 #include "object/read/quorum_read.h"
 #include "object/rounds/write_back_round.h"
+#include "object/rounds/write_round.h"
 #include "object/versioning/null_removal_order.h"
 #include "object/versioning/version_label.h"
 #include "object/write/ordered_write.h"
@@ -33,16 +34,20 @@ struct HistoryState {
   std::optional<Tag> null_removal;  // Unless the bucket can get no further null version.
 };
 
+bool shows_version(const OptionalRecord& head, const Version& version) {
+  return head && find_history_id(&*head->version) == get_history_id(version);
+}
+
+bool shows_revision(const OptionalRecord& head, const Version& version) {
+  return shows_version(head, version) &&
+         head->version->attributes.metadata == version.attributes.metadata &&
+         head->version->attributes.lock == version.attributes.lock;
+}
+
 bool is_head_current(const OptionalRecord& head, const HistoryState& state) {
   const OptionalRecord& latest = state.latest;
   if (state.precedes_removal(head)) return false;
-  if (!head || head->version->is_tombstone || !latest)
-    return !latest && (!head || head->version->is_tombstone);
-  const Version& shown = *head->version;
-  const Version& expected = *latest->version;
-  return get_history_id(shown) == get_history_id(expected) &&
-         shown.attributes.metadata == expected.attributes.metadata &&
-         shown.attributes.lock == expected.attributes.lock;
+  return latest ? shows_revision(head, *latest->version) : !head || head->version->is_tombstone;
 }
 
 // The reads of one name's head and history.
@@ -104,7 +109,8 @@ class HistoryReader {
   }
 
   Task<Result<OptionalRecord>> find_latest_numbered_version() {
-    const auto client = ObjectClient::create(connection_, {DeletionMarkPolicy::kIgnore});
+    const auto client = ObjectClient::create(
+        connection_, {.mark_policy = DeletionMarkPolicy::kIgnore, .publishes_revisions = false});
     ListQuery query{.bucket = key_.bucket,
                     .prefix = key_.name + '\0',
                     .start_after = make_index_name(make_version_key(key_, kNullVersionId)),
@@ -213,6 +219,7 @@ Task<Result<bool>> run_refresh_attempt(ReadContext& context, const ObjectKey& ke
   PendingWriteFinisher finisher(context);
   OrderedWrite write(context, finisher, key, std::make_unique<LinkCommand>(history, *state),
                      nullptr);
+  write.use_deletion_reserve();
   const OptionalRecord& latest = state->latest;
   const Status status =
       co_await (latest ? write.commit_links(latest->blobs, latest->version->attributes)
@@ -237,6 +244,32 @@ Task<Status> refresh_head(ClusterConnection& connection, ObjectKey key) {
       ErrorCode::kUnavailable,
       "the latest version of the key has changed or was undecodable in attempt_count={} attempts",
       kMaxAttemptCount);
+}
+
+Task<Status> publish_revision(ClusterConnection& connection, WriteRecord& record) {
+  ReadContext context{connection};
+  const ObjectKey key = make_head_key(record.key);
+  Version& revision = *record.version;
+  HistoryReader history(context, key);
+  Result<OptionalRecord> head = co_await history.read_head();
+  DODECA_CO_RETURN_IF_ERROR(head);
+  if (!shows_version(*head, revision)) {
+    const Result<bool> is_unchanged = co_await history.is_unchanged_write(*head);
+    if (is_unchanged != false) co_return is_unchanged.map([](bool) {});
+    // A ballot that has read the version before its revision must not link it afterwards.
+    DODECA_CO_RETURN_IF_ERROR(co_await settle_key(
+        context, key, [&](const WriteRecord& write) { return shows_version(write, revision); }));
+    head = co_await history.read_head();
+    DODECA_CO_RETURN_IF_ERROR(head);
+  }
+  if (!shows_version(*head, revision) || shows_revision(*head, revision)) co_return Status{};
+  count_rare_path("read finishes the revision of a version");
+  if (has_reachable_write_quorum(connection, key, SlotSet::make_full()) &&
+      co_await refresh_head(connection, key))
+    co_return Status{};
+  revision.attributes.metadata = std::move((*head)->version->attributes.metadata);
+  revision.attributes.lock = std::move((*head)->version->attributes.lock);
+  co_return Status{};
 }
 
 Task<Status> finish_versioned_write(ClusterConnection& connection, WriteRecord record,

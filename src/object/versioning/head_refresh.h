@@ -8,6 +8,11 @@ namespace dodeca {
 // present attributes. It writes nothing if the head does so already.
 Task<Status> refresh_head(ClusterConnection& connection, ObjectKey key);
 
+// For the result of a read of a kVersion key. A revision takes effect only once the head cannot
+// show its version without it, so this refreshes the head if the writer has not. If that fails, it
+// gives `record` the metadata and the lock that the head shows.
+Task<Status> publish_revision(ClusterConnection& connection, WriteRecord& record);
+
 // What a write of a head does once `record` is saved, and owners have replied with `highest_tag`.
 Task<Status> finish_versioned_write(ClusterConnection& connection, WriteRecord record,
                                     Tag highest_tag);

@@ -47,9 +47,12 @@ class VersionCommand : public WriteCommand {
   }
 
   // Restores the error of a lock, which the driver gets as a rejection.
-  Failure convert_error(const Error& error) const {
-    return Failure(error.code == ErrorCode::kConditionFailed && !refusal_ ? refusal_.error()
-                                                                          : error);
+  Task<Failure> explain_error(Error error) const {
+    if (error.code != ErrorCode::kConditionFailed || refusal_) co_return Failure(std::move(error));
+    // The refusal may reveal a revision that only the ballot has read. This read publishes it.
+    const Result<WriteRecord> record = co_await client_.read_version(key_);
+    co_return Failure(record || has_error_code(record, ErrorCode::kNotFound) ? refusal_.error()
+                                                                             : record.error());
   }
 
  private:
@@ -194,7 +197,7 @@ Task<Result<std::optional<Version>>> VersionClient::remove_version(ObjectKey key
                                               : write.commit_tombstone());
     }
     if (status) removed_version = command.get_removed_version();
-    if (!status) status = command.convert_error(status.error());
+    if (!status) status = co_await command.explain_error(status.error());
   }
   if (!has_error_code(status, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(status);
   if (!options.defers_refresh) DODECA_CO_RETURN_IF_ERROR(co_await refresh_head(std::move(key)));
@@ -235,7 +238,7 @@ Task<Result<Version>> VersionClient::revise_version(ObjectKey key, AttributeUpda
     const ErrorCode code = status.error().code;
     if (code != ErrorCode::kAlreadyExists && code != ErrorCode::kFailedPrecondition &&
         code != ErrorCode::kNotFound)
-      co_return command.convert_error(status.error());
+      co_return co_await command.explain_error(status.error());
   }
   co_return make_error(ErrorCode::kUnavailable, "cannot revise the version: {}",
                        status.error().message);
@@ -254,9 +257,16 @@ Task<Status> VersionClient::restore_version(WriteRecord source, WriteCondition c
     co_return co_await objects_.delete_object(key, is_allowed);
   ObjectAttributes& attributes = source.version->attributes;
   attributes.lock = {};
-  OrderedWrite write(context_, finisher_, key,
-                     std::make_unique<ConditionalWriteCommand>(is_allowed), nullptr);
-  co_return co_await write.commit_links(std::move(source.blobs), std::move(attributes));
+  co_return (co_await link_version(std::move(source), is_allowed)).map([](const Version&) {});
+}
+
+Task<Result<Version>> VersionClient::link_version(WriteRecord source, WriteCondition condition,
+                                                  Requester* requester) {
+  OrderedWrite write(context_, finisher_, make_head_key(source.key),
+                     std::make_unique<ConditionalWriteCommand>(std::move(condition)), requester);
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await write.commit_links(std::move(source.blobs), std::move(source.version->attributes)));
+  co_return write.get_version();
 }
 
 Task<Result<WriteRecord>> VersionClient::read_version(ObjectKey key) {

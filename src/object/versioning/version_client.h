@@ -41,6 +41,10 @@ class VersionClient {
   // marker if that is one or has no version. Returns kConditionFailed unless `condition` holds for
   // the present object and versioning is enabled.
   Task<Status> restore_version(WriteRecord source, WriteCondition condition);
+  // Adds a version with the blobs and the attributes of `source`, a version of the same name, and
+  // returns it. Returns kFailedPrecondition if those blobs have been freed.
+  Task<Result<Version>> link_version(WriteRecord source, WriteCondition condition,
+                                     Requester* requester = nullptr);
   // Returns the version `key`, which may be a delete marker, or kNotFound.
   Task<Result<WriteRecord>> read_version(ObjectKey key);
   // Whoever reports that a version is absent calls this first, because its removal may have failed

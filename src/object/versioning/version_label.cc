@@ -3,16 +3,6 @@
 namespace dodeca {
 namespace {
 
-// The result follows the position of `base`, and precedes the unconditional writes that supersede
-// it. It is unique among the writes that follow `base`, because the id of a deleted one is not
-// reused.
-VersionId derive_history_id(const WriteRecord* base, const WriteId& record_id) {
-  if (base == nullptr) return {.write_id = record_id};
-  VersionId id = get_history_id(*base->version);
-  id.write_id = advance_id(id.write_id, (mix_bits(record_id.random) >> 24) + 1);
-  return id;
-}
-
 WallTime add_retention_period(WallTime time, const DefaultRetention& retention) {
   using std::chrono::days, std::chrono::sys_days, std::chrono::year_month_day, std::chrono::years;
   if (!retention.is_in_years) return time + days(retention.period);
@@ -22,13 +12,19 @@ WallTime add_retention_period(WallTime time, const DefaultRetention& retention) 
 
 }  // namespace
 
+VersionId derive_history_id(const Version* base, const WriteId& unique_id) {
+  std::optional<VersionId> id = find_history_id(base);
+  if (!id) return {.write_id = unique_id};
+  id->write_id = advance_id(id->write_id, (mix_bits(unique_id.random) >> 24) + 1);
+  return *id;
+}
+
 void label_version(const ClusterMap& map, const ObjectKey& key, Version& version,
-                   const WriteRecord* base) {
+                   std::optional<VersionId> derived_id) {
   const BucketVersioning* versioning = map.find_versioning(key.bucket);
   if (versioning == nullptr || key.kind != KeyKind::kObject || !is_unversioned(version)) return;
-  const VersionId history_id = version.kind == WriteKind::kUnconditional
-                                   ? get_history_id(version)
-                                   : derive_history_id(base, version.tag.get_record_id());
+  const VersionId history_id =
+      version.kind == WriteKind::kUnconditional ? get_history_id(version) : derived_id.value();
   version.extension =
       VersionExtension{.history_id = history_id,
                        .is_null_version = !versioning->is_enabled,

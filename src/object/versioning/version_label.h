@@ -13,11 +13,22 @@ inline WriteId advance_id(WriteId id, std::uint64_t distance) {
   return id;
 }
 
+// Returns whether a write or deletion of `key` replaces no version, and so frees no space.
+inline bool adds_numbered_version(const ClusterMap& map, const ObjectKey& key) {
+  const BucketVersioning* versioning = map.find_versioning(key.bucket);
+  return key.kind == KeyKind::kObject && versioning != nullptr && versioning->is_enabled;
+}
+
+// Returns the history id of a write that directly follows the head `base`, which may be null. It
+// precedes the unconditional writes that supersede `base`. It is unique among the writes that
+// follow `base`, because the id of a deleted one is not reused.
+VersionId derive_history_id(const Version* base, const WriteId& unique_id);
+
 // Makes `version`, which has its tag and date, a version of the history of `key`, and a delete
 // marker if it is a tombstone. It does nothing unless `key` is an object of a versioned bucket.
-// `base` is the head that a conditional write directly follows, or null if there is none.
+// `derived_id` is the history id of a conditional write.
 void label_version(const ClusterMap& map, const ObjectKey& key, Version& version,
-                   const WriteRecord* base = nullptr);
+                   std::optional<VersionId> derived_id = std::nullopt);
 
 // Returns whether the head may not show the history after the commit of `record`, to which owners
 // have replied with `highest_tag`. The writer then sends no notice, and calls refresh_head.

@@ -14,6 +14,9 @@ class OrderedWrite final : public StagedWrite {
   // Also after a cancellation of its task, the entry of an unsaved write goes to the finisher.
   ~OrderedWrite() override;
 
+  // For a link, without which no removal of a version ends. See WriteRecord::is_staged_deletion.
+  void use_deletion_reserve() { record_.is_staged_deletion = true; }
+
   // Both require that nothing was appended. See ObjectClient::link_blobs. Only a completion has
   // `completed_upload`, although links and copies of its version repeat attributes.upload_id.
   Task<Status> commit_links(std::vector<BlobReference> blobs, ObjectAttributes attributes,

@@ -5,6 +5,7 @@
 #include "object/rounds/stage_round.h"
 #include "object/rounds/write_id.h"
 #include "object/versioning/head_refresh.h"
+#include "object/versioning/version_label.h"
 #include "record/staged_expiry.h"
 #include "record/version_date.h"
 
@@ -93,7 +94,8 @@ Task<Status> StagedWrite::save_version(Version version) {
   DODECA_CO_RETURN_IF_ERROR(upload_.get_status());
   version_ = std::move(version);
   assign_request_date();
-  record_.is_staged_deletion = version_.is_tombstone;
+  record_.is_staged_deletion |=
+      version_.is_tombstone && !adds_numbered_version(*connection_.get_map(), record_.key);
   transfer_.last_batch = upload_.take_last_batch();
   if (upload_.has_streamed_batches()) {
     transfer_.lane = WriteLane::kStreamed;

@@ -13,4 +13,22 @@ inline constexpr std::size_t kMaxSingleKeyResultSize = 16 << 10;
 OperationTask run_with_keep_alive(OperationContext& context, OperationTask operation,
                                   std::size_t max_result_size = kMaxSingleKeyResultSize);
 
+// What determines the version headers of a copy or a completion.
+struct VersionHeaderOptions {
+  enum class Write : std::uint8_t {
+    kNone,       // It adds no version.
+    kUnordered,  // It learns its id only by its commit, and so gets no early response.
+    kOrdered,    // The early response reserves its id.
+  };
+
+  Write write = Write::kNone;
+  std::optional<UploadId> completed_upload;
+  std::optional<std::string> source_version_id;
+};
+
+// The same for an operation on one key. An early response has the version headers of the result, or
+// else ends with an error.
+OperationTask run_with_keep_alive(OperationContext& context, OperationTask operation,
+                                  VersionHeaderOptions options);
+
 }  // namespace dodeca::s3

@@ -73,8 +73,11 @@ Task<S3Result<WriteRecord>> read_record(OperationContext& context, CachePolicy p
     key = co_await select_version(context.backend, std::move(*key), *id);
   DODECA_CO_RETURN_IF_ERROR(key);
   Result<WriteRecord> record = co_await context.get_object_client().get_record(*key, policy);
-  if (!record)
-    co_return co_await explain_read_error(context.backend, std::move(*key), record.error());
+  while (!record) {
+    if (auto failure = co_await explain_read_error(context.backend, *key, record.error()))
+      co_return std::move(*failure);
+    record = co_await context.get_object_client().get_record(*key, policy);
+  }
   DODECA_CO_RETURN_IF_ERROR(context.access.authorize_object(record->version->attributes));
   DODECA_CO_RETURN_IF_ERROR(check_not_delete_marker(*record->version));
   co_return std::move(*record);

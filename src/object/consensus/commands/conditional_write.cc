@@ -14,6 +14,17 @@ Task<Status> ConditionalWriteCommand::check_precondition(Proposer& proposer) {
 }
 
 Task<Status> ConditionalWriteCommand::extend_value(Proposer& proposer) {
+  if (Requester* requester = proposer.requester) {
+    requester->end_reservation();
+    if (const std::optional<ReservedVersion>& reserved = requester->get_reserved_version()) {
+      const WriteRecord* base = proposer.paxos.find_object();
+      if (reserved->base_id != find_history_id(base != nullptr ? &*base->version : nullptr)) {
+        co_return make_error(ErrorCode::kSuperseded,
+                             "the key was written after the client got the id of the new version");
+      }
+      follows_base_ = true;
+    }
+  }
   // A reader may have shown an upload as open after `latest`, so its completion must follow that.
   const std::optional<WriteRecord>& latest = proposer.paxos.get_latest_record();
   if (!follows_base_ && latest && latest->version->tag > proposer.record.version->tag) {

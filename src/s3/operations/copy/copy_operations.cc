@@ -1,6 +1,7 @@
 #include "s3/operations/copy/copy_operations.h"
 
 #include "object/tails/linked_copy.h"
+#include "object/tails/reencoding.h"
 #include "s3/abandonment/keep_alive.h"
 #include "s3/authorization/authorizer.h"
 #include "s3/checksum/checksum_headers.h"
@@ -21,6 +22,10 @@ namespace {
 constexpr std::size_t kMaxHashedSizePerTurn = 256 << 10;
 // Each read of a linked copy takes one more round trip, and a smaller object is copied quickly.
 constexpr std::uint64_t kMinLinkedSize = 32 << 20;
+// Each further attempt follows a concurrent write of the key.
+constexpr int kMaxSelfCopyAttemptCount = 32;
+
+using VersionWrite = VersionHeaderOptions::Write;
 
 // Returns whether the directive is REPLACE.
 S3Result<bool> parse_directive(const S3Request& request, std::string_view name) {
@@ -128,7 +133,8 @@ Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext&
   if (!reader) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await confirm_bucket(context.backend, source.bucket, *source_bucket));
-    co_return co_await explain_read_error(context.backend, std::move(*key), reader.error());
+    co_return (co_await explain_read_error(context.backend, *key, reader.error()))
+        .value_or(convert_read_error(reader.error(), key->name));
   }
 
   DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
@@ -158,12 +164,25 @@ HttpResponse make_copy_response(const ObjectAttributes& attributes, bool is_part
   return response;
 }
 
+// Returns the checksum of the source if the request names an algorithm.
+Task<S3Result<std::optional<Checksum>>> compute_requested_checksum(OperationContext& context,
+                                                                   ObjectReader& reader) {
+  const S3Result<const ChecksumAlgorithm*> algorithm = parse_algorithm_header(context.request);
+  DODECA_CO_RETURN_IF_ERROR(algorithm);
+  if (*algorithm == nullptr) co_return std::nullopt;
+  const auto stored = find_checksum(reader.get_record().version->attributes.metadata);
+  if (stored && stored->algorithm == *algorithm) co_return stored;
+  DODECA_CO_RETURN_IF_ERROR(co_await reserve_copy_buffers(context, reader));
+  ObjectHasher hasher(*algorithm);
+  DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context, reader, nullptr, hasher));
+  co_return hasher.finish().checksum;
+}
+
 // `checksum` is set if the request names an algorithm.
 S3Status apply_self_copy(OperationContext& context, const std::optional<Checksum>& checksum,
                          ObjectAttributes& attributes) {
   DODECA_RETURN_IF_ERROR(context.access.authorize_object(attributes));
   DODECA_RETURN_IF_ERROR(validate_copy_conditions(context.request, attributes));
-  DODECA_RETURN_IF_ERROR(WriteConditions(context).evaluate(&attributes));
   S3Result<Metadata> metadata = derive_copy_metadata(context.request, attributes.metadata);
   DODECA_RETURN_IF_ERROR(metadata);
   if (const auto kept_checksum = checksum ? checksum : find_checksum(attributes.metadata))
@@ -175,26 +194,19 @@ S3Status apply_self_copy(OperationContext& context, const std::optional<Checksum
 }
 
 // A copy to the same key is a revision: a new write could undo a concurrent overwrite or delete.
-OperationTask revise_metadata(OperationContext& context, ObjectReader& reader,
-                              const ChecksumAlgorithm* algorithm) {
-  std::optional<Checksum> checksum;
-  if (context.request.find_header(kAlgorithmHeader)) {
-    checksum = find_checksum(reader.get_record().version->attributes.metadata);
-    if (checksum.value_or(Checksum()).algorithm != algorithm) {
-      DODECA_CO_RETURN_IF_ERROR(co_await reserve_copy_buffers(context, reader));
-      ObjectHasher hasher(algorithm);
-      DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context, reader, nullptr, hasher));
-      checksum = hasher.finish().checksum;
-    }
-  }
+OperationTask revise_metadata(OperationContext& context, ObjectReader& reader) {
+  const S3Result<std::optional<Checksum>> checksum =
+      co_await compute_requested_checksum(context, reader);
+  DODECA_CO_RETURN_IF_ERROR(checksum);
   DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   S3Status update_status;
   const auto update = [&](ObjectAttributes& attributes) {
-    if (checksum && attributes.etag != reader.get_record().version->attributes.etag) {
+    if (*checksum && attributes.etag != reader.get_record().version->attributes.etag) {
       update_status = S3Failure(Error{ErrorCode::kUnavailable,
                                       "the object was replaced during the checksum's computation"});
     } else {
-      update_status = apply_self_copy(context, checksum, attributes);
+      update_status = WriteConditions(context).evaluate(&attributes);
+      if (update_status) update_status = apply_self_copy(context, *checksum, attributes);
     }
     return update_status.has_value();
   };
@@ -207,15 +219,90 @@ OperationTask revise_metadata(OperationContext& context, ObjectReader& reader,
   co_return make_copy_response(*attributes, /*is_part=*/false);
 }
 
+std::optional<std::string> find_source_version_id(OperationContext& context,
+                                                  const ObjectReader& reader) {
+  const WriteRecord& source = reader.get_record();
+  if (!is_versioned(context.backend, source.key.bucket)) return std::nullopt;
+  return format_version_id(get_version_id(*source.version->extension));
+}
+
 HttpResponse add_version_headers(OperationContext& context, const ObjectReader& reader,
                                  const Version& copy, HttpResponse response) {
   add_written_version_header(*copy.extension, response);
-  if (const WriteRecord& source = reader.get_record();
-      is_versioned(context.backend, source.key.bucket)) {
-    response.add_header("x-amz-copy-source-version-id",
-                        format_version_id(get_version_id(*source.version->extension)));
-  }
+  if (const std::optional<std::string> id = find_source_version_id(context, reader))
+    response.add_header(kSourceVersionIdHeader, *id);
   return response;
+}
+
+// Adds a version with the blobs of `reader`, unless the key has another object than `head` by then.
+// Returns nothing in that case. `head` is null for an absent or deleted object.
+Task<S3Result<std::optional<HttpResponse>>> link_version_after_head(OperationContext& context,
+                                                                    ObjectReader& reader,
+                                                                    const Version* head) {
+  const S3Result<std::optional<Checksum>> checksum =
+      co_await compute_requested_checksum(context, reader);
+  DODECA_CO_RETURN_IF_ERROR(checksum);
+  WriteRecord copy = reader.get_record();
+  ObjectAttributes& attributes = copy.version->attributes;
+  DODECA_CO_RETURN_IF_ERROR(apply_self_copy(context, *checksum, attributes));
+  S3Result<Boxed<ObjectLock>> lock = co_await parse_lock_headers(context);
+  DODECA_CO_RETURN_IF_ERROR(lock);
+  attributes.lock = std::move(*lock);
+  attributes.superseded_date = {};
+  DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
+  S3Status refusal;
+  const auto is_allowed = [&](const ConditionSubject* object) {
+    refusal = WriteConditions(context).evaluate(object);
+    if (!refusal || object == nullptr || head == nullptr)
+      return refusal && object == nullptr && head == nullptr;
+    return object->history_id == get_history_id(*head) &&
+           object->metadata == head->attributes.metadata;
+  };
+  const Result<Version> version = co_await context.backend.find_version_client()->link_version(
+      std::move(copy), is_allowed, &context.requester);
+  if (has_error_code(version, ErrorCode::kConditionFailed)) DODECA_CO_RETURN_IF_ERROR(refusal);
+  if (has_error_code(version, ErrorCode::kConditionFailed) ||
+      has_error_code(version, ErrorCode::kFailedPrecondition)) {
+    co_return std::nullopt;
+  }
+  DODECA_CO_RETURN_IF_ERROR(version);
+  co_return add_version_headers(context, reader, *version,
+                                make_copy_response(version->attributes, /*is_part=*/false));
+}
+
+// A write of the key can replace its latest or its null version. So a copy of those to the same key
+// must directly follow the head that preceded the read of its source.
+OperationTask copy_replaceable_version(OperationContext& context, const Resource& source,
+                                       std::unique_ptr<ObjectReader> reader) {
+  for (int attempt_count = 0; attempt_count < kMaxSelfCopyAttemptCount; ++attempt_count) {
+    std::optional<Version> head;
+    if (!source.parameters.empty()) {
+      Result<WriteRecord> record =
+          co_await context.get_object_client().get_record(context.get_object_key());
+      if (!has_error_code(record, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(record);
+      if (record) head = std::move(record->version);
+    }
+    if (attempt_count > 0 || !source.parameters.empty()) {
+      reader.reset();
+      S3Result<std::unique_ptr<ObjectReader>> opened = co_await open_copy_source(context, source);
+      DODECA_CO_RETURN_IF_ERROR(opened);
+      reader = std::move(*opened);
+    }
+    if (source.parameters.empty()) head = reader->get_record().version;
+    S3Result<std::optional<HttpResponse>> response =
+        co_await link_version_after_head(context, *reader, head ? &*head : nullptr);
+    DODECA_CO_RETURN_IF_ERROR(response);
+    if (*response) co_return std::move(**response);
+  }
+  co_return make_error(ErrorCode::kUnavailable,
+                       "key={} was written during each of attempt_count={} copies to itself",
+                       context.request.key, kMaxSelfCopyAttemptCount);
+}
+
+// A copy that may take long must be ordered, so that its early response can reserve a version id.
+bool must_order_copy(OperationContext& context, const ObjectReader& reader) {
+  return is_versioning_enabled(context.backend, context.bucket_id) &&
+         (reader.get_record().get_object_size() >= kMinLinkedSize || context.pacer.is_active());
 }
 
 // Writes an object or a part. `algorithm` may be null.
@@ -228,8 +315,11 @@ OperationTask store_copy(OperationContext& context, ObjectReader& reader, Object
   S3Result<Boxed<ObjectLock>> lock = co_await parse_lock_headers(context);
   DODECA_CO_RETURN_IF_ERROR(lock);
   WriteConditions conditions(context);
+  WriteCondition condition = is_part ? nullptr : conditions.make_condition();
+  if (!is_part && !condition && must_order_copy(context, reader))
+    condition = [](const ConditionSubject* /*object*/) { return true; };
   const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
-      std::move(key), is_part ? nullptr : conditions.make_condition(), &context.requester);
+      std::move(key), std::move(condition), &context.requester);
   stripe_buffer.select_layout(*writer);
   ObjectHasher hasher(algorithm);
   DODECA_CO_RETURN_IF_ERROR(co_await copy_bytes(context, reader, writer.get(), hasher));
@@ -245,29 +335,39 @@ OperationTask store_copy(OperationContext& context, ObjectReader& reader, Object
                                 make_copy_response(attributes, is_part));
 }
 
-// Another checksum than the source's needs the bytes.
+// Another checksum than the source's needs the bytes. A request that names an algorithm asks for
+// the checksum of the whole object, unless that is too large to be rewritten.
 bool can_link_source(OperationContext& context, const WriteRecord& source,
                      const ChecksumAlgorithm* algorithm) {
-  return source.get_object_size() >= kMinLinkedSize &&
+  const Checksum checksum = find_checksum(source.version->attributes.metadata).value_or(Checksum());
+  const std::uint64_t size = source.get_object_size();
+  const bool needs_whole_checksum = checksum.get_type() == kCompositeType &&
+                                    context.request.find_header(kAlgorithmHeader) &&
+                                    size <= kMaxObjectSize;
+  return size >= kMinLinkedSize &&
          context.backend.get_map()->header.feature_version >= kFeatureVersion4 &&
-         algorithm ==
-             find_checksum(source.version->attributes.metadata).value_or(Checksum()).algorithm;
+         algorithm == checksum.algorithm && !needs_whole_checksum;
 }
 
-// The copy has the ETag and the checksum of its source.
+// The copy has the ETag of its source. It has a composite checksum only together with the parts.
 OperationTask link_copy(OperationContext& context, ObjectReader& reader, Metadata metadata,
                         const ChecksumAlgorithm* algorithm) {
   const WriteRecord& source = reader.get_record();
   ObjectAttributes attributes{source.version->attributes.etag, context.runtime.get_wall_time(),
                               metadata};
-  if (const auto checksum = find_checksum(source.version->attributes.metadata))
-    store_checksum(*checksum, attributes.metadata);
+  std::vector<PartRun> part_runs;
+  if (const auto checksum = find_checksum(source.version->attributes.metadata)) {
+    if (checksum->get_type() == kCompositeType) part_runs = list_part_runs(source);
+    if (part_runs.size() > kMaxPartRunCount) part_runs.clear();
+    if (checksum->get_type() != kCompositeType || !part_runs.empty())
+      store_checksum(*checksum, attributes.metadata);
+  }
   S3Result<Boxed<ObjectLock>> lock = co_await parse_lock_headers(context);
   DODECA_CO_RETURN_IF_ERROR(lock);
   attributes.lock = std::move(*lock);
   WriteConditions conditions(context);
   LinkedCopy copy{context.get_object_key(), std::move(attributes), conditions.make_condition(),
-                  &context.requester};
+                  &context.requester, std::move(part_runs)};
   const Result<Version> version = co_await write_linked_copy(
       context.runtime, context.get_object_client(), source, std::move(copy));
   if (version)
@@ -288,8 +388,7 @@ OperationTask copy_object(OperationContext& context) {
   const S3Request& request = context.request;
   const S3Result<Resource> source = parse_copy_source(request);
   DODECA_CO_RETURN_IF_ERROR(source);
-  const S3Result<std::unique_ptr<ObjectReader>> reader =
-      co_await open_copy_source(context, *source);
+  S3Result<std::unique_ptr<ObjectReader>> reader = co_await open_copy_source(context, *source);
   DODECA_CO_RETURN_IF_ERROR(reader);
   DODECA_CO_RETURN_IF_ERROR(validate_self_copy(request, *source));
   const Metadata& source_metadata = (*reader)->get_record().version->attributes.metadata;
@@ -300,20 +399,29 @@ OperationTask copy_object(OperationContext& context) {
   WriteConditions conditions(context);
   if (!conditions.empty()) DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
   const bool is_self_copy = make_head_key((*reader)->get_record().key) == context.get_object_key();
-  // With versioning, it adds a version like any copy.
   if (is_self_copy && !is_versioned(context.backend, context.bucket_id)) {
     DODECA_CO_RETURN_IF_ERROR(co_await parse_lock_headers(context));
     // A revision directly follows its base, so the conditions apply to that.
     DODECA_CO_RETURN_IF_ERROR(conditions.evaluate(&(*reader)->get_record().version->attributes));
-    co_return co_await run_with_keep_alive(context, revise_metadata(context, **reader, *algorithm));
+    co_return co_await run_with_keep_alive(context, revise_metadata(context, **reader));
+  }
+  VersionHeaderOptions options{.write = VersionWrite::kOrdered,
+                               .source_version_id = find_source_version_id(context, **reader)};
+  if (is_self_copy && (source->parameters.empty() ||
+                       parse_version_id(source->parameters[0].value) == kNullVersionId)) {
+    co_return co_await run_with_keep_alive(
+        context, copy_replaceable_version(context, *source, std::move(*reader)), options);
   }
   if (can_link_source(context, (*reader)->get_record(), *algorithm)) {
     co_return co_await run_with_keep_alive(
-        context, link_copy(context, **reader, std::move(*metadata), *algorithm));
+        context, link_copy(context, **reader, std::move(*metadata), *algorithm), options);
   }
+  if (conditions.empty() && !must_order_copy(context, **reader))
+    options.write = VersionWrite::kUnordered;
   co_return co_await run_with_keep_alive(
       context,
-      store_copy(context, **reader, context.get_object_key(), std::move(*metadata), *algorithm));
+      store_copy(context, **reader, context.get_object_key(), std::move(*metadata), *algorithm),
+      options);
 }
 
 OperationTask upload_part_copy(OperationContext& context) {
@@ -325,7 +433,8 @@ OperationTask upload_part_copy(OperationContext& context) {
       co_await open_copy_source(context, *source);
   DODECA_CO_RETURN_IF_ERROR(reader);
   co_return co_await run_with_keep_alive(
-      context, store_copy(context, **reader, std::move(target->key), {}, target->algorithm));
+      context, store_copy(context, **reader, std::move(target->key), {}, target->algorithm),
+      VersionHeaderOptions{.source_version_id = find_source_version_id(context, **reader)});
 }
 
 }  // namespace dodeca::s3

@@ -131,8 +131,9 @@ OperationTask complete_multipart_upload(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(upload_key);
   const S3Result<CompletionRequest> completion = co_await read_completion(context);
   DODECA_CO_RETURN_IF_ERROR(completion);
-  co_return co_await run_with_keep_alive(context,
-                                         run_completion(context, *upload_key, *completion));
+  co_return co_await run_with_keep_alive(
+      context, run_completion(context, *upload_key, *completion),
+      VersionHeaderOptions{VersionHeaderOptions::Write::kOrdered, upload_key->upload_id});
 }
 
 OperationTask abort_multipart_upload(OperationContext& context) {

@@ -7,7 +7,7 @@ namespace dodeca::s3 {
 namespace {
 
 ByteRange find_part_of_head(const WriteRecord& record, std::size_t index) {
-  if (!record.version->attributes.upload_id) return {0, record.get_object_size()};
+  if (!get_part_count(record)) return {0, record.get_object_size()};
   std::uint64_t offset = 0;
   for (const PartRun& run : record.blobs.front().manifest->part_runs) {
     if (index < run.part_count) return {offset + index * run.part_size, run.part_size};
@@ -77,15 +77,19 @@ Task<S3Status> confirm_upload_incomplete(OperationContext& context) {
   co_return S3Status{};
 }
 
-std::optional<std::uint64_t> get_part_count(const ObjectAttributes& attributes) {
-  if (!attributes.upload_id) return std::nullopt;
+std::optional<std::uint64_t> get_part_count(const WriteRecord& record) {
+  const ObjectAttributes& attributes = record.version->attributes;
+  // A linked copy has no upload.
+  const bool has_part_runs =
+      record.has_tails() && !record.blobs.front().manifest->part_runs.empty();
+  if (!attributes.upload_id && !has_part_runs) return std::nullopt;
   std::string_view etag = attributes.etag;
   take_token(etag, '-');
   return parse_unsigned(etag);
 }
 
 S3Result<ByteRange> find_part_range(const WriteRecord& record, std::uint32_t part_number) {
-  const std::uint64_t part_count = get_part_count(record.version->attributes).value_or(1);
+  const std::uint64_t part_count = get_part_count(record).value_or(1);
   if (part_number > part_count) {
     return add_elements(make_s3_error(kInvalidPartNumber, "partNumber={} exceeds part_count={}",
                                       part_number, part_count),

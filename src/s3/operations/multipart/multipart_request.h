@@ -29,7 +29,7 @@ Task<S3Result<PartTarget>> find_part_target(OperationContext& context);
 Task<S3Status> confirm_upload_incomplete(OperationContext& context);
 
 // Returns the number of parts of a completed object, or nothing if it has no upload.
-std::optional<std::uint64_t> get_part_count(const ObjectAttributes& attributes);
+std::optional<std::uint64_t> get_part_count(const WriteRecord& record);
 // Returns the bytes of the `part_number`th part. An object without an upload has one part.
 S3Result<ByteRange> find_part_range(const WriteRecord& record, std::uint32_t part_number);
 

@@ -83,8 +83,7 @@ OperationTask get_object_attributes(OperationContext& context) {
     xml.add_element("ChecksumType", checksum->get_type());
     xml.close_element();
   }
-  if (const auto part_count = get_part_count(attributes);
-      part_count && names->contains("ObjectParts"))
+  if (const auto part_count = get_part_count(*record); part_count && names->contains("ObjectParts"))
     DODECA_CO_RETURN_IF_ERROR(add_parts(context.request, *record, *part_count, xml));
   if (names->contains("StorageClass")) xml.add_element("StorageClass", "STANDARD");
   if (names->contains("ObjectSize"))

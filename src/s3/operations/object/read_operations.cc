@@ -100,7 +100,7 @@ S3Result<HttpResponse> describe_object(OperationContext& context, const WriteRec
   response.add_header("Accept-Ranges", "bytes");
   const S3Result<std::optional<ByteRange>> range = selection.find_range(request, record);
   DODECA_RETURN_IF_ERROR(range);
-  const auto part_count = selection.part_number ? get_part_count(attributes) : std::nullopt;
+  const auto part_count = selection.part_number ? get_part_count(record) : std::nullopt;
   if (part_count) response.add_header("x-amz-mp-parts-count", std::to_string(*part_count));
   if (selection.part_number && (*range)->length == 0) {
     response.content_length = 0;  // Content-Range cannot express an empty part.
@@ -144,7 +144,7 @@ OperationTask get_object(OperationContext& context) {
     key = co_await select_version(context.backend, std::move(*key), *id);
   DODECA_CO_RETURN_IF_ERROR(key);
   std::unique_ptr<ObjectStream> stream;
-  // Each repetition either adapts the range to the version or has waited for a window.
+  // Each repetition adapts the range to the version, has waited for a window, or follows a write.
   while (true) {
     context.reservation = {};
     auto reservation = co_await context.memory_budget.reserve_for_read(kInitialReservationSize);
@@ -152,8 +152,11 @@ OperationTask get_object(OperationContext& context) {
     context.reservation = std::move(*reservation);
     Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
         *key, range, select_cache_policy(context.request, ""));
-    if (!reader)
-      co_return co_await explain_read_error(context.backend, std::move(*key), reader.error());
+    if (!reader) {
+      if (auto failure = co_await explain_read_error(context.backend, *key, reader.error()))
+        co_return std::move(*failure);
+      continue;
+    }
     DODECA_CO_RETURN_IF_ERROR(
         context.access.authorize_object((*reader)->get_record().version->attributes));
     S3Result<HttpResponse> response = describe_object(context, (*reader)->get_record(), *selection);

@@ -57,6 +57,12 @@ bool is_versioned(Backend& backend, BucketId bucket) {
   return backend.get_map()->find_versioning(bucket) != nullptr;
 }
 
+bool is_versioning_enabled(Backend& backend, BucketId bucket) {
+  const MapPointer map = backend.get_map();
+  const BucketVersioning* versioning = map->find_versioning(bucket);
+  return versioning != nullptr && versioning->is_enabled;
+}
+
 Task<Result<std::optional<BucketVersioning>>> read_versioning(Backend& backend, BucketId bucket) {
   DODECA_CO_RETURN_IF_ERROR(co_await pass_deletion_fence(backend, bucket));
   const MapPointer map = backend.get_map();
@@ -74,7 +80,7 @@ Task<S3Result<ObjectKey>> select_version(Backend& backend, ObjectKey key,
   co_return key;
 }
 
-Task<S3Failure> explain_read_error(Backend& backend, ObjectKey key, Error error) {
+Task<std::optional<S3Failure>> explain_read_error(Backend& backend, ObjectKey key, Error error) {
   if (error.code != ErrorCode::kNotFound || !is_versioned(backend, key.bucket))
     co_return convert_read_error(error, key.name);
   if (key.kind == KeyKind::kVersion) {
@@ -83,8 +89,10 @@ Task<S3Failure> explain_read_error(Backend& backend, ObjectKey key, Error error)
                      : S3Failure(status.error());
   }
   const auto head = co_await backend.get_object_client().get_highest_version(key);
+  if (!head) co_return S3Failure(head.error());
+  if (*head && !is_deleted(**head)) co_return std::nullopt;
   S3Failure failure = convert_read_error(error, key.name);
-  if (!head || !*head || !(*head)->extension->is_delete_marker) co_return failure;
+  if (!*head || !(*head)->extension->is_delete_marker) co_return failure;
   co_return add_marker_headers(std::move(failure), **head);
 }
 
@@ -132,7 +140,8 @@ Task<S3Result<Version>> revise_object(OperationContext& context, AttributeUpdate
   if (error.code == ErrorCode::kConditionFailed) DODECA_CO_RETURN_IF_ERROR(authorization);
   const ObjectKey key = get_selected_key(context, *record);
   if (error.code != ErrorCode::kNotFound) co_return convert_change_error(error, key);
-  co_return co_await explain_read_error(context.backend, key, error);
+  co_return (co_await explain_read_error(context.backend, key, error))
+      .value_or(convert_read_error(error, key.name));
 }
 
 VersionChangeOptions make_change_options(OperationContext& context) {

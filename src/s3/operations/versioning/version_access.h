@@ -9,11 +9,13 @@ namespace dodeca::s3 {
 
 inline constexpr S3ErrorCode kNoSuchVersion{404, "NoSuchVersion"};
 inline constexpr std::string_view kVersionIdHeader = "x-amz-version-id";
+inline constexpr std::string_view kSourceVersionIdHeader = "x-amz-copy-source-version-id";
 inline constexpr std::string_view kDeleteMarkerHeader = "x-amz-delete-marker";
 inline constexpr std::string_view kBypassHeader = "x-amz-bypass-governance-retention";
 
-// As of the local map.
+// Both are as of the local map. The first also holds for a suspended bucket.
 bool is_versioned(Backend& backend, BucketId bucket);
+bool is_versioning_enabled(Backend& backend, BucketId bucket);
 // Returns the state that every acknowledged change has left, or nothing if the bucket has never
 // had versioning.
 Task<Result<std::optional<BucketVersioning>>> read_versioning(Backend& backend, BucketId bucket);
@@ -22,8 +24,9 @@ Task<Result<std::optional<BucketVersioning>>> read_versioning(Backend& backend, 
 // version in a bucket without versioning is the object itself.
 Task<S3Result<ObjectKey>> select_version(Backend& backend, ObjectKey key,
                                          std::string_view version_id);
-// Converts the error of a read of `key`, which select_version may have returned.
-Task<S3Failure> explain_read_error(Backend& backend, ObjectKey key, Error error);
+// Converts the error of a read of `key`, which select_version may have returned. It reads the head
+// again for its delete marker, and returns nothing if the key has an object by then.
+Task<std::optional<S3Failure>> explain_read_error(Backend& backend, ObjectKey key, Error error);
 // Returns MethodNotAllowed for a delete marker.
 S3Status check_not_delete_marker(const Version& version);
 

@@ -1,5 +1,6 @@
 // Clients keep writing after some owners are full, or while too few owners are up.
 
+#include "object/versioning/version_client.h"
 #include "protocol/list_protocol.h"
 #include "protocol/upgrade_protocol.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
@@ -101,6 +102,40 @@ TEST_F(FullClusterTest, ReadsListsAndDeletesAfterARestart) {
   EXPECT_EQ(cluster_.list_names(), saved_names_);
   delete_saved_objects();
 }
+
+// The parameter says whether the file systems are nearly as small as the quotas.
+class FullVersionedClusterTest : public FullClusterTest,
+                                 public testing::WithParamInterface<bool> {};
+
+TEST_P(FullVersionedClusterTest, RemovesVersionsAfterDeleteMarkersHaveTakenAllTheirSpace) {
+  Machine& machine = cluster_.get_operator();
+  const auto run_task = [&](auto task) {
+    return cluster_.simulator.run_task(*machine.process, std::move(task));
+  };
+  VersionClient& versions = machine.process->adopt_object(
+      std::make_unique<VersionClient>(*machine.connection, *machine.client));
+  set_quotas(6, 2 << 20);
+  ASSERT_TRUE(run_task(versions.set_versioning({cluster_.get_bucket(), true})));
+  put_until_refused(kRowSize, 1);
+  for (Machine* node : std::span(cluster_.get_nodes()).first(GetParam() ? 6 : 0))
+    cluster_.set_free_bytes(*node, 384 << 10);
+  const ObjectKey key = cluster_.make_key(saved_names_.front());
+  const WriteRecord object = run_task(machine.client->get_record(key)).value();
+  std::vector<ObjectKey> marker_keys;
+  Version marker;
+  while (marker_keys.size() < 1000 &&
+         run_task(machine.client->delete_object(key, {}, nullptr, &marker))) {
+    marker_keys.push_back(make_version_key(key, get_version_id(*marker.extension)));
+  }
+  ASSERT_FALSE(marker_keys.empty());
+  EXPECT_LT(marker_keys.size(), 1000);
+  for (const ObjectKey& version_key : {marker_keys.back(), find_version_key(object).value()}) {
+    const auto removed = run_task(versions.remove_version(version_key));
+    EXPECT_TRUE(removed) << removed.error().message;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, FullVersionedClusterTest, testing::Bool());
 
 TEST_F(FullClusterTest, ReadsAfterARestartIfTheRefusedRecordsExceedTheFileSystem) {
   exceed_file_systems_with_refused_records();

@@ -1,9 +1,13 @@
 // Heads that lag behind a removal or a revision of their version.
 
+#include <ranges>
+
 #include "cluster/group_route.h"
+#include "object/multipart/multipart.h"
 #include "object/versioning/version_client.h"
 #include "protocol/reconciliation_protocol.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
+#include "simulation/cluster/workloads/multipart_workload.h"
 
 namespace dodeca {
 namespace {
@@ -14,6 +18,16 @@ Task<Result<typename Request::Response>> call_owner(ClusterConnection& connectio
   const GroupRoute route = make_route(connection, key);
   request.header = route.make_header(slot);
   co_return co_await connection.get_rpc_client().call(route.holders[slot].address, request, 10s);
+}
+
+Task<> revise_label(Machine& gateway, ObjectKey key, bool& has_finished) {
+  VersionClient client(*gateway.connection, *gateway.client);
+  const auto update = [](ObjectAttributes& attributes) {
+    attributes.metadata["label"] = "revised";
+    return true;
+  };
+  EXPECT_TRUE(co_await client.revise_version(std::move(key), update));
+  has_finished = true;
 }
 
 class StaleHeadTest : public testing::Test {
@@ -36,13 +50,76 @@ class StaleHeadTest : public testing::Test {
     const auto write = get_store(slot).find_highest_version({GroupId{0}, slot}, key).value();
     return write ? std::optional(write->record) : std::nullopt;
   }
+  std::string read_label(const ObjectKey& key) {
+    return run_task(machine_.client->get_record(key)).value().version->attributes.metadata["label"];
+  }
+  // Returns a version of another name for each step at which its revision's gateway has crashed.
+  std::vector<ObjectKey> interrupt_revisions() {
+    std::vector<ObjectKey> version_keys;
+    bool has_finished = false;
+    for (Duration delay = 1ms; !has_finished; delay += 1ms) {
+      key_.name = std::to_string(delay / 1ms);
+      version_keys.push_back(find_version_key(put_version()).value());
+      gateway_.process->spawn(revise_label(gateway_, version_keys.back(), has_finished));
+      cluster_.simulator.run_for(delay);
+      cluster_.crash_machine(gateway_, CrashMode::kKill);
+      cluster_.start_machine(gateway_);
+      cluster_.simulator.run_for(2s);
+    }
+    return version_keys;
+  }
+  void compare_with_heads(const std::vector<ObjectKey>& version_keys) {
+    for (const ObjectKey& version_key : version_keys) {
+      const std::string label = read_label(version_key);
+      EXPECT_EQ(read_label(make_head_key(version_key)), label) << version_key.name;
+    }
+  }
 
   ScriptedCluster cluster_{{.group_count = 1}};
   Machine& machine_ = cluster_.get_operator();
-  const ObjectKey key_ = cluster_.make_key("key");
+  Machine& gateway_ = *cluster_.get_gateways()[1];
+  ObjectKey key_ = cluster_.make_key("key");
   VersionClient& versions_ = machine_.process->adopt_object(
       std::make_unique<VersionClient>(*machine_.connection, *machine_.client));
 };
+
+TEST_F(StaleHeadTest, HeadShowsEachRevisionThatAReadOfTheVersionHasReturned) {
+  compare_with_heads(interrupt_revisions());
+}
+
+TEST_F(StaleHeadTest, EightOwnersShowAVersionAsItsHeadDoes) {
+  const std::vector<ObjectKey> version_keys = interrupt_revisions();
+  for (Machine* node : cluster_.get_nodes() | std::views::take(4))
+    cluster_.crash_machine(*node, CrashMode::kKill);
+  compare_with_heads(version_keys);
+}
+
+// A cache would otherwise count the head as clean, although that link can still replace it.
+TEST_F(StaleHeadTest, LinkOfAMultipartVersionStaysStagedBelowALaterWrite) {
+  ObjectClient& client = *machine_.client;
+  const ObjectKey upload = make_upload_key(key_, run_task(client.create_upload(key_, {})).value());
+  ASSERT_TRUE(run_task(write_part(client, make_part_key(upload, 1), 1, 100)));
+  ASSERT_TRUE(run_task(complete_upload(client, upload, {1, 1}, [](const OpenUpload& listing) {
+    return AssembledObject{{listing.parts.at(0).blob.value()}};
+  })));
+  const WriteRecord completed = run_task(client.get_record(key_)).value();
+  const auto has_staged_write = [&](SlotIndex slot) {
+    return get_store(slot).find_key_state({GroupId{0}, slot}, key_).value().has_staged_writes;
+  };
+  const auto slots = std::views::iota(0, kSlotCount);
+  cluster_.simulator.run_for(1s);
+  bool has_finished = false;
+  gateway_.process->spawn(revise_label(gateway_, *find_version_key(completed), has_finished));
+  ASSERT_TRUE(cluster_.simulator.run_until(
+      [&] { return std::ranges::any_of(slots, has_staged_write); }, 10s));
+  cluster_.set_paused(gateway_, true);
+  cluster_.simulator.run_for(100ms);
+  ASSERT_TRUE(std::ranges::all_of(slots, has_staged_write));
+  put_version();
+  cluster_.simulator.run_for(100ms);
+  EXPECT_TRUE(std::ranges::all_of(slots, has_staged_write));
+  cluster_.crash_machine(gateway_, CrashMode::kKill);
+}
 
 // A checkpoint has passed the removal of the latest version, whose link only slot 0 then misses.
 // The other owners have collected the removal.
