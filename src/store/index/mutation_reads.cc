@@ -120,6 +120,11 @@ void load_write(IndexTables& tables, GroupId group, const WriteRecord& record) {
   if (tables.is_fully_cached() && record.key.kind != KeyKind::kUpload) return;
   load_blob(tables, group, record.id);
   load_record(tables, group, record, record.is_saved);
+  // The repeated stage of a version updates the garbage epoch from its version key.
+  if (const std::optional<WriteEntry>& write = tables.get_entry(group, record.id).write;
+      !record.version && write && write->state != WriteState::kStaged) {
+    load_record(tables, group, tables.decode_record(*write), /*removes_versions=*/false);
+  }
   if (opens_upload(record)) load_parts(tables, group, record.key.upload_id);
   if (!closes_upload(record)) return;
   // Earlier records of the batch can remove parts, and so bring their count within one step.
