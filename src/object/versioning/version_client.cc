@@ -47,10 +47,10 @@ class VersionCommand : public WriteCommand {
   }
 
   // Restores the error of a lock, which the driver gets as a rejection.
-  Task<Failure> explain_error(Error error) const {
+  Task<Failure> explain_error(VersionClient& client, Error error) const {
     if (error.code != ErrorCode::kConditionFailed || refusal_) co_return Failure(std::move(error));
     // The refusal may reveal a revision that only the ballot has read. This read publishes it.
-    const Result<WriteRecord> record = co_await client_.read_version(key_);
+    const Result<WriteRecord> record = co_await client.read_version(key_);
     co_return Failure(record || has_error_code(record, ErrorCode::kNotFound) ? refusal_.error()
                                                                              : record.error());
   }
@@ -197,7 +197,7 @@ Task<Result<std::optional<Version>>> VersionClient::remove_version(ObjectKey key
                                               : write.commit_tombstone());
     }
     if (status) removed_version = command.get_removed_version();
-    if (!status) status = co_await command.explain_error(status.error());
+    if (!status) status = co_await command.explain_error(*this, status.error());
   }
   if (!has_error_code(status, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(status);
   if (!options.defers_refresh) DODECA_CO_RETURN_IF_ERROR(co_await refresh_head(std::move(key)));
@@ -238,7 +238,7 @@ Task<Result<Version>> VersionClient::revise_version(ObjectKey key, AttributeUpda
     const ErrorCode code = status.error().code;
     if (code != ErrorCode::kAlreadyExists && code != ErrorCode::kFailedPrecondition &&
         code != ErrorCode::kNotFound)
-      co_return co_await command.explain_error(status.error());
+      co_return co_await command.explain_error(*this, status.error());
   }
   co_return make_error(ErrorCode::kUnavailable, "cannot revise the version: {}",
                        status.error().message);
