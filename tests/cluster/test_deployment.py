@@ -23,7 +23,8 @@ MOCK_PROGRAM = """#!/bin/bash
 echo "${0##*/} $*" >>"$DODECA_ROOT/calls"
 case "${0##*/} $1" in
   "blkid "*) [[ ${*: -1} != /dev/mapper/* ]] && grep = "${*: -1}" || exit 2 ;;
-  "mkfs.ext4 "*) [[ $4 != -L ]] || printf 'TYPE=ext4\\nLABEL=%s\\n' "$5" >"$6" ;;
+  "mkfs.ext4 "*) [[ $4 != -L ]] || printf 'TYPE=ext4\\nLABEL=%s\\nUUID=%s\\n' "$5" $$ >"$6" ;;
+  "cryptsetup luksFormat") printf 'TYPE=crypto_LUKS\\nLABEL=%s\\nUUID=%s\\n' "$6" $$ >"$7" ;;
   "cryptsetup status") sed 's/^/  device:  /' "$DODECA_ROOT/mapped-device" 2>/dev/null ;;
   "findmnt "*) cat "$DODECA_ROOT/mounted-device" 2>/dev/null ;;
   "mountpoint "*) [[ -f $DODECA_ROOT/mounted-device ]] ;;
@@ -224,6 +225,9 @@ def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
         assert expected_text in result.stdout + result.stderr
         return calls_path.read_text()
 
+    def read_source() -> str:
+        return device.read_text().split()[-1]
+
     device.write_text("TYPE=ext4\nLABEL=other\n")
     assert add_disk(EXIT_REFUSED, "has no rack r3,", str(device), "new", "--rack=r3") == ""
     assert add_disk(EXIT_REFUSED, "NODE_EXISTS", str(device), "r01n01", "--rack=r01") == ""
@@ -236,7 +240,8 @@ def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
     for expected_text in ("Formatted node new", "already formatted"):
         calls = add_disk(0, expected_text, *arguments, "--capacity=1GiB")
         assert "mkfs" not in calls and calls.endswith("systemctl enable --now dodeca-node@new\n")
-    expected_entry = f"LABEL=new {tmp_path}/srv/dodeca/new ext4 noatime,nofail 0 2"
+    first_source = read_source()
+    expected_entry = f"{first_source} {tmp_path}/srv/dodeca/new ext4 noatime,nofail 0 2"
     assert (tmp_path / "etc" / "fstab").read_text() == f"# No line end\n{expected_entry}\n"
     config_flag = f"--config={tmp_path}/etc/dodeca/nodes/new.toml"
     run_dodeca("node", "run", config_flag, "--name=new", "--check-config")
@@ -266,22 +271,24 @@ def test_script_adds_only_a_blank_disk_of_a_confirmed_rack(
     arguments = ("--luks", f"{tmp_path}/key", str(device), "luks")
     calls = add_disk(0, "Formatted node luks", *arguments, "--rack=r01", "--capacity=1GiB")
     assert re.search(r"luksFormat.*cryptsetup open.*mkfs[^\n]*/dev/mapper/luks", calls, re.S)
-    expected_entry = f"luks LABEL=luks {tmp_path}/key luks,nofail\n"
+    expected_entry = f"luks {read_source()} {tmp_path}/key luks,nofail\n"
     assert (tmp_path / "etc" / "crypttab").read_text() == expected_entry
 
-    # The node gets a plain disk, and then an encrypted one again.
-    for flags, expected_source in (((), "LABEL=luks"), (arguments[:2], "/dev/mapper/luks")):
+    # The node gets two plain disks, and then two encrypted ones. All have the same label.
+    for flags in ((), (), arguments[:2], arguments[:2]):
         device.write_text("")
         add_disk(0, "", *flags, str(device), "luks", "--rack=r01", "--capacity=1GiB")
+        expected_source = "/dev/mapper/luks" if flags else read_source()
         fstab_lines = (tmp_path / "etc" / "fstab").read_text().splitlines()
-        assert [line.split()[0] for line in fstab_lines[1:]] == ["LABEL=new", expected_source]
+        assert [line.split()[0] for line in fstab_lines[1:]] == [first_source, expected_source]
+        expected_entry = f"luks {read_source()} {tmp_path}/key luks,nofail\n"
         assert (tmp_path / "etc" / "crypttab").read_text() == (expected_entry if flags else "")
 
     # The node's previous disk is still in use.
     device.write_text("")
     (tmp_path / "mapped-device").write_text("/dev/previous\n")
     assert "luksFormat" not in add_disk(EXIT_FAILURE, "/dev/previous", *arguments, "--rack=r01")
-    device.write_text("TYPE=ext4\nLABEL=luks\n")
+    device.write_text("TYPE=ext4\nLABEL=luks\nUUID=1\n")
     arguments = (str(device), "luks", "--rack=r01", "--capacity=1GiB")
     (tmp_path / "mounted-device").write_text("/dev/previous\n")
     add_disk(EXIT_FAILURE, "/dev/previous", *arguments)

@@ -267,7 +267,7 @@ TEST(InterruptedRevisionTest, DeletionThatTwoOwnersMissFreesThePieces) {
   const auto is_empty = [](const Machine* node) {
     return node->node->get_store().find_shard(GroupId{0})->piece_bytes == 0;
   };
-  EXPECT_TRUE(cluster.wait_until([&] { return std::ranges::all_of(owners, is_empty); }, 4min));
+  EXPECT_TRUE(cluster.wait_until([&] { return std::ranges::all_of(owners, is_empty); }, 3min));
 }
 
 TEST(RejectedWriteTest, FreesItsBytes) {

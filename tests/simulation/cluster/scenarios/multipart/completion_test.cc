@@ -82,7 +82,7 @@ class CompletionTest : public testing::Test {
              node->node->get_store().find_shard(GroupId{0})->piece_bytes == piece_bytes;
     };
     return cluster_.wait_until(
-        [&] { return std::ranges::all_of(cluster_.get_nodes(), has_piece_bytes); }, 4min);
+        [&] { return std::ranges::all_of(cluster_.get_nodes(), has_piece_bytes); }, 3min);
   }
   void wait_for_collection() {
     ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "3s"}));
