@@ -280,6 +280,8 @@ Task<Status> LeaseQueue::wait_for_barrier(QueueEntry& entry) {
         "The pending lease was released, or a node failed before it was granted."};
   } else {
     entry.state.leave_barrier(BarrierResult::kTimedOut);
+    // Its next barrier may time out too, so the other requests go first.
+    queue_.splice(queue_.end(), queue_, queue_.iterator_to(entry));
     entry.barrier_refusal =
         make_barrier_timeout(context_, detector_, incomplete_owners, now - start_time);
   }

@@ -81,7 +81,7 @@ class LeaseQueue {
   LeaderContext& context_;
   FailureDetector& detector_;
   std::function<void()> request_scheduling_;
-  UnlinkingList<QueueEntry> queue_;  // In order of arrival.
+  UnlinkingList<QueueEntry> queue_;  // In order of arrival, or of the last barrier timeout.
   MonitorReservation monitor_reservation_{context_};
   Semaphore evaluation_mutex_{1};
   Epoch observed_barrier_epoch_ = 0;

@@ -35,6 +35,8 @@ std::vector<GroupId> select_owned_groups(const ClusterMap& map, NodeId node,
                                          std::vector<GroupId> groups);
 
 // lease_commands.cc
+// A node that joins a leased rack stops with it. Requires: the node holds no slot.
+void inherit_rack_lease(CommandContext context, NodeId id);
 Status execute_command(CommandContext context, const command::BeginLease& command);
 Status execute_command(CommandContext context, const command::FinishBarrier& command);
 Status execute_command(CommandContext context, const command::ExtendLeases& command);

@@ -57,6 +57,19 @@ void begin_barrier(CommandContext context, MaintenanceDecision decision) {
 
 }  // namespace
 
+void inherit_rack_lease(CommandContext context, NodeId id) {
+  ClusterMap& map = context.map;
+  if (map.header.feature_version < kFeatureVersion5 || map.get_node(id).lease) return;
+  const auto leased_node = std::ranges::find_if(map.nodes, [&](const NodeInfo& node) {
+    return node.rack == map.get_node(id).rack && node.lease && node.lease->covers_rack &&
+           node.lease->state == LeaseState::kGranted;
+  });
+  if (leased_node == map.nodes.end()) return;
+  set_lease(map, id, leased_node->lease);
+  context.state.get_record(id).lease_time = context.time;
+  start_lease_term(context, id, leased_node->lease->duration);
+}
+
 void end_lease(ClusterMap& map, NodeId node) {
   const std::optional<Lease>& lease = map.get_node(node).lease;
   if (!lease) return;

@@ -233,13 +233,14 @@ Status execute_command(CommandContext context, const command::RegisterNode& comm
     cancel_reopening(map, *id);
     convert_switches_to_rebuilds(map, *id);
   }
-  node.rack = request.rack;
+  const bool joins_rack = std::exchange(node.rack, request.rack) != request.rack;
   node.address = request.address;
   node.capacity_bytes = request.capacity_bytes;
   node.disk_id = request.disk_id;
   node.boot_id = request.boot_id;
   node.start_epoch = node.fence_epoch = map.epoch;
   mark_up(context, *id);
+  if (joins_rack && !holds_slots(map, *id)) inherit_rack_lease(context, *id);
   return {};
 }
 

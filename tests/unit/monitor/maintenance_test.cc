@@ -294,6 +294,30 @@ TEST_F(MaintenanceTest, LateOwnerBlocksOnlyALeaseThatNeedsItsPiece) {
   EXPECT_EQ(get_refusal_code(make_request(5)), "");
 }
 
+TEST_F(MaintenanceTest, WaitingRequestWhoseBarrierTimesOutLetsALaterOnePass) {
+  set_barrier_completion({"r9n0"}, false);
+  RequestMaintenanceRequest waiting_request = make_request(5);
+  waiting_request.min_piece_count = 11;
+  waiting_request.should_wait = true;
+  waiting_request.timeout = 5min;
+  const auto waiting_call = start_call(waiting_request);
+  ASSERT_TRUE(wait_until([&] { return get_map().barrier.has_value(); }));
+  EXPECT_EQ(get_refusal_code({{.nodes = {"r9n0"}}, 1h}), "");
+  EXPECT_FALSE(waiting_call.is_ready());
+}
+
+TEST_F(MaintenanceTest, NodeThatJoinsALeasedRackSharesItsLease) {
+  add_rack(12, 1);
+  ASSERT_EQ(get_refusal_code(make_request(12, 2h)), "");
+  add_rack(12, 2);
+  call_leader(ControlRebalanceRequest{RebalanceAction::kStart});
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_slots("r12n1"), 0);
+  EXPECT_EQ(list_leases().size(), 2);
+  release_rack(12);
+  EXPECT_TRUE(wait_until([&] { return count_slots("r12n1") > 0; }, 5min));
+}
+
 // A pending lease would leave writes with 9 counted owners until the failure is detected.
 TEST_F(MaintenanceTest, UndetectedFailureRefusesALeaseThatNeverBecomesPending) {
   call_leader(make_request(5));

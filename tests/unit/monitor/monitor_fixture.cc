@@ -54,6 +54,7 @@ int MonitorTest::find_leader_index() {
 void MonitorTest::add_rack(int rack, int node_count) {
   for (int index = 0; index < node_count; ++index) {
     const std::string name = fmt::format("r{}n{}", rack, index);
+    if (nodes_.contains(name)) continue;
     const int id = nodes_.size();
     node_addresses_.try_emplace(name, make_address(1000 + id));
     call_leader(RegisterNodeRequest{name, fmt::format("r{}", rack), node_addresses_.at(name),
