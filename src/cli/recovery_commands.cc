@@ -8,6 +8,9 @@
 namespace dodeca {
 namespace {
 
+// The state of a backup has arrived in one message, and the encryption adds to its size.
+constexpr std::size_t kMaxBackupSize = 2 * kMaxMessageSize;
+
 Result<Report> run_backup(AdminClient& client, const Arguments& arguments) {
   const Result<ClusterFile> cluster = load_admin_file(get_admin_file_path(arguments));
   DODECA_RETURN_IF_ERROR(cluster);
@@ -34,7 +37,7 @@ Failure make_source_error(std::string_view parameter, const std::filesystem::pat
 
 Status load_backup(const std::filesystem::path& path, RecoveryOptions& options) {
   Result<Backup> backup =
-      read_text_file(path).and_then(std::bind_front(decode_backup, options.credentials));
+      read_file(path, kMaxBackupSize).and_then(std::bind_front(decode_backup, options.credentials));
   if (!backup) return make_source_error("backup", path, backup.error());
   options.backup = std::move(backup->state);
   options.backup_lacks_access_keys = backup->lacks_access_keys;

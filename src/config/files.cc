@@ -30,19 +30,23 @@ Failure make_errno_error(std::string_view action, std::string_view object) {
                     std::generic_category().message(number));
 }
 
-Result<std::string> read_text_file(const std::filesystem::path& path) {
+Result<std::string> read_file(const std::filesystem::path& path, std::size_t max_size) {
   const Result<FileDescriptor> file = open_path(path, O_RDONLY);
   DODECA_RETURN_IF_ERROR(file);
   std::string content;
   std::array<char, 4096> chunk;
-  while (content.size() <= kMaxTextFileSize) {
+  while (content.size() <= max_size) {
     const ssize_t size = read(file->get(), chunk.data(), chunk.size());
     if (size < 0) return make_errno_error("read", path.native());
     if (size == 0) return content;
     content.append(chunk.data(), size);
   }
   return make_error(ErrorCode::kInvalidArgument, "{} is larger than {} bytes", path.native(),
-                    kMaxTextFileSize);
+                    max_size);
+}
+
+Result<std::string> read_text_file(const std::filesystem::path& path) {
+  return read_file(path, kMaxTextFileSize);
 }
 
 Status create_text_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {

@@ -19,7 +19,9 @@ inline constexpr mode_t kPublicFileMode = 0644;
 // Returns "cannot `action` `object`: " and the text of errno.
 Failure make_errno_error(std::string_view action, std::string_view object);
 
-// Returns an error for a file of more than 16 MiB.
+// Returns an error for a file of more than `max_size` bytes.
+Result<std::string> read_file(const std::filesystem::path& path, std::size_t max_size);
+// The same for at most 16 MiB.
 Result<std::string> read_text_file(const std::filesystem::path& path);
 // Returns kAlreadyExists if the file exists. The content is durable after the call, and the name
 // after sync_directory.

@@ -1,6 +1,7 @@
 """Replacement of monitors, backups, and recovery from the loss of their majority."""
 
 import contextlib
+import os
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -80,6 +81,9 @@ def test_recovery_from_a_backup_that_predates_a_bucket_and_a_rebalance(
     damaged_backup = scratch_directory / "damaged"
     damaged_backup.write_bytes(backup.read_bytes()[:-1])
     assert operator.run_recovery(f"--backup={damaged_backup}").returncode == EXIT_FAILURE
+    # A file with the size of the largest state is judged by its content.
+    os.truncate(damaged_backup, 65 << 20)
+    assert "larger than" not in operator.run_recovery(f"--backup={damaged_backup}").stderr
 
     operator.recover_monitors(f"--backup={backup}")
     assert [node["slot_count"] for node in cluster.get_status()["nodes"]] == slot_counts
