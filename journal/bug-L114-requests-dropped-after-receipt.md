@@ -18,3 +18,16 @@ and now asserts the ordinary deadline. The tester's scripts store all segments i
 **Cost, counted.** A client that has stopped reading delays a stop by 60 s plus its buffered bytes at 4 KiB/s, which is at most 36 minutes, instead of 60 s. `drain_timeout` still bounds that.
 Behind an HTTP proxy with persistent connections, the response to each write of ffmpeg is 100 ms later. ffmpeg repeats the upload after which it sees the end of the output, which can add a version.
 An error after the last byte still cannot reach it.
+
+## Still open: uploads on separate connections
+
+Without `-http_persistent`, ffmpeg sends each revision of a playlist on a new connection, a few milliseconds apart. With gateways that are suspended for up to 40 ms, an earlier one replaced the last in 40 of 150 runs.
+`UnawaitedWriteTest` is an expected failure.
+
+No gateway can exclude this. The client waits for nothing that a gateway does, so a proxy or one lost packet can deliver the second connection first. The gateways then get the same bytes at the same times as from a client
+that sent them in that order. Two ways to make it rarer were considered, and neither was built:
+
+| Order such writes by | Why not |
+|---|---|
+| The kernels' receive timestamps, stored with the version | The clocks of two gateways can differ by more than the gap, which would reverse uploads that keep their order today |
+| The arrival times that the owners compute, without the tolerance of 250 ms | They have errors of 10 ms, and more if a gateway is suspended before it sends. A wrong verdict would refuse the last upload |

@@ -59,22 +59,27 @@ Task<Result<bool>> DeferredObjectCheck::check_tails(ObjectFixity& head) {
     TailFixity tail;
     if (const TailFixity* audited_tail = collector_.find_tail(key)) {
       tail = *audited_tail;
-    } else if (is_group_abandoned(*connection_.get_map(), make_route(connection_, key).group)) {
-      is_lost = true;
-    } else if (const Result<ObjectLocation> location = co_await locate_key(key); !location) {
-      status = Failure(location.error());
-    } else if (!location->has_object()) {
-      is_lost = true;
+    } else if (const Result<bool> is_tail_lost = co_await verify_tail(key, tail)) {
+      is_lost |= *is_tail_lost;
     } else {
-      const SlotSet slots = location->get_verified_slots();
-      tail = {slots.size(), connection_.get_runtime().get_wall_time()};
-      is_lost |= co_await has_undecodable_row(connection_, *location->record, slots);
+      status = Failure(is_tail_lost.error());
     }
     head.tail_piece_count = std::min(head.tail_piece_count, tail.piece_count);
     head.verification_time = std::min(head.verification_time, tail.verification_time);
   }
   if (!is_lost) DODECA_CO_RETURN_IF_ERROR(status);
   co_return is_lost;
+}
+
+Task<Result<bool>> DeferredObjectCheck::verify_tail(ObjectKey key, TailFixity& tail) {
+  if (is_group_abandoned(*connection_.get_map(), make_route(connection_, key).group))
+    co_return true;
+  const Result<ObjectLocation> location = co_await locate_key(std::move(key));
+  DODECA_CO_RETURN_IF_ERROR(location);
+  if (!location->has_object()) co_return true;
+  const SlotSet slots = location->get_verified_slots();
+  tail = {slots.size(), connection_.get_runtime().get_wall_time()};
+  co_return co_await has_undecodable_row(connection_, *location->record, slots);
 }
 
 Task<Result<ObjectLocation>> DeferredObjectCheck::locate_key(ObjectKey key) {

@@ -21,6 +21,8 @@ class DeferredObjectCheck {
   Task<Result<std::optional<ObjectFixity>>> check_object(ObjectFixity object);
   // Adds the results of its tails to `head`, and returns whether one of them is lost or absent.
   Task<Result<bool>> check_tails(ObjectFixity& head);
+  // Sets `tail` for one that the shards have not listed, and returns whether it is lost or absent.
+  Task<Result<bool>> verify_tail(ObjectKey key, TailFixity& tail);
   // Fails if too few owners answer to tell whether `key` exists.
   Task<Result<ObjectLocation>> locate_key(ObjectKey key);
   // Returns nothing if `key` is absent or deleted.

@@ -54,7 +54,10 @@ Task<Result<Version>> write_linked_copy(Runtime& runtime, ObjectClient& client,
   DODECA_CO_RETURN_IF_ERROR(co_await head.create_pin());
   Status status = co_await link_tails(client, source, head);
   Version version;
-  if (status) {
+  if (!status) {
+    status = make_error(ErrorCode::kFailedPrecondition, "cannot link the source: {}",
+                        status.error().message);
+  } else {
     status = co_await client.link_blobs(std::move(copy.key), {head.get_anchor()},
                                         std::move(copy.attributes), std::move(copy.condition),
                                         copy.requester, {}, &version);

@@ -6,6 +6,7 @@
 #include "record/tail_key.h"
 #include "record/version_history.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -110,6 +111,26 @@ TEST_F(LostVersionReportTest, NamesHeadWithoutTail) {
   const AuditReport report = cluster_.run_audit();
   EXPECT_FALSE(report.is_clean());
   EXPECT_THAT(report.lost_keys, ElementsAre(key_));
+}
+
+TEST_F(LostVersionReportTest, LostVersionBlocksNoOtherChange) {
+  enable_versioning();
+  ASSERT_TRUE(cluster_.put_object(key_.name, kObjectSize));
+  const ObjectKey lost_key = get_latest_version_key();
+  ASSERT_TRUE(cluster_.put_object(key_.name, 100));
+  const ObjectKey latest_key = get_latest_version_key();
+  destroy_first_row();
+  ASSERT_THAT(cluster_.run_audit().lost_keys, ElementsAre(lost_key));
+  VersionClient versions(*machine_.connection, client_);
+  EXPECT_KNOWN_BUG("G103",
+                   run_task(versions.revise_version(lost_key, [](ObjectAttributes& attributes) {
+                     attributes.metadata["name"] = "value";
+                     return true;
+                   })).has_value());
+  EXPECT_KNOWN_BUG("G103", run_task(versions.remove_version(latest_key)).has_value());
+  // The removal of the lost version repairs the head.
+  EXPECT_TRUE(run_task(versions.remove_version(lost_key)));
+  EXPECT_TRUE(has_error_code(cluster_.read_object(key_.name), ErrorCode::kNotFound));
 }
 
 class SpreadTailReportTest : public LostVersionReportTest {
