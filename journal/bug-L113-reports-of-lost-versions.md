@@ -21,4 +21,4 @@ A staged head gets no encoded anchor: the absence of that block is what refuses 
 **Cost, counted.** Every audit now receives the records of heads and tails, and keeps one entry for each in memory, as only `--manifest` did. Below feature version 5 it receives all records, because an older node cannot select them.
 No message changed. The repair of an anchor reads nothing from other nodes.
 
-**Not changed.** The status lists what single nodes know. It calls a lost tail "tail 0 of a version of" a key, because the tail's owners know no version id, and only the audit finds a tail that has vanished with all 12 owners.
+**Not changed.** The status lists what single nodes know. It calls a lost tail "tail 0 of a present or former version of" a key, because the tail's owners know neither its version nor whether that has been replaced. A model-run test of this fix had found the shorter name beside an object that was uploaded again. Only the audit finds a tail that has vanished with all 12 owners.

@@ -152,8 +152,11 @@ Result<Report> run_locate(AdminClient& client, const Arguments& arguments) {
 }
 
 Json make_key_json(const ClusterMap& map, const ObjectKey& key) {
-  if (const std::optional<TailId> tail = parse_tail_key(key))
-    return make_key_json(map, tail->head_key);
+  if (const std::optional<TailId> tail = parse_tail_key(key)) {
+    Json json = make_key_json(map, tail->head_key);
+    json["is_unreferenced"] = true;
+    return json;
+  }
   Json json = {{"bucket", find_bucket_name(map, key.bucket)}, {"key", key.name}};
   if (key.kind == KeyKind::kVersion) json["version_id"] = format_version_id(*key.version_id);
   if (!is_object_or_version(key)) json["upload_id"] = format_upload_id(key.upload_id);

@@ -8,9 +8,10 @@ namespace dodeca {
 
 std::string describe_key(const ClusterMap& map, const ObjectKey& key) {
   if (const std::optional<TailId> tail = parse_tail_key(key)) {
-    const bool has_versions = map.find_versioning(tail->head_key.bucket) != nullptr;
-    return fmt::format("{} of {}{}", tail->index ? fmt::format("tail {}", *tail->index) : "the pin",
-                       has_versions ? "a version of " : "", describe_key(map, tail->head_key));
+    // The name of a tail does not tell which version has it, or whether any still does.
+    return fmt::format("{} of a present or former version of {}",
+                       tail->index ? fmt::format("tail {}", *tail->index) : "the pin",
+                       describe_key(map, tail->head_key));
   }
   std::string text = find_bucket_name(map, key.bucket) + "/" + key.name;
   if (key.kind == KeyKind::kObject) return text;

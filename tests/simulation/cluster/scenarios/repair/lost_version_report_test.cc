@@ -1,5 +1,6 @@
 // The audit, the status and the manifest name exactly the versions whose bytes are lost.
 
+#include "map/key_description.h"
 #include "object/tails/linked_copy.h"
 #include "object/tails/reencoding.h"
 #include "object/versioning/version_listing.h"
@@ -102,6 +103,15 @@ TEST_F(LostVersionReportTest, NamesTheVersionOfALostTail) {
   std::set<ObjectKey> keys = cluster_.run_audit().lost_keys;
   EXPECT_EQ(std::erase_if(keys, [](const ObjectKey& key) { return key.name == "source"; }), 1);
   EXPECT_THAT(keys, ElementsAre(head_key));
+}
+
+TEST_F(LostVersionReportTest, LostTailOfAReplacedObjectIsNoLossOfItsKey) {
+  write_head(key_);
+  const ObjectKey tail_key = make_tail_key(key_, get_record(key_).blobs.at(0), 0);
+  ASSERT_TRUE(cluster_.put_object(key_.name, 100));
+  destroy_first_row();
+  EXPECT_THAT(cluster_.run_audit().lost_keys, IsEmpty());
+  EXPECT_THAT(describe_key(cluster_.get_map(), tail_key), HasSubstr("present or former version"));
 }
 
 TEST_F(LostVersionReportTest, NamesHeadWithoutTail) {
