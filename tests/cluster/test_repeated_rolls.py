@@ -2,6 +2,8 @@
 
 import signal
 
+import pytest
+
 from harness.cluster import wait_until
 from support.background_command import (
     make_gate_command,
@@ -23,36 +25,48 @@ def read_disk_identity(cluster: ObservedCluster) -> bytes:
     return (cluster.get_data_directory(NODE) / "identity").read_bytes()
 
 
-def test_repeated_swap_does_not_erase_a_needed_disk(cluster: ObservedCluster) -> None:
+@pytest.mark.parametrize("command", [SWAP, (*ROLL, "--resume", "--settle-time=5s")])
+def test_repeated_swap_does_not_erase_a_needed_disk(
+    cluster: ObservedCluster, command: tuple[str, ...]
+) -> None:
     objects = cluster.create_objects()
     objects.put_objects("object", [50_000] * 16)
     failing_flag = f"--exec={make_local_command(cluster, 'stop')} && false"
-    assert cluster.run_command(*SWAP, failing_flag, check=False).returncode == EXIT_FAILURE
+    assert cluster.run_command(*command, failing_flag, check=False).returncode == EXIT_FAILURE
+    assert cluster.list_leased_nodes() == {NODE}
     cluster.stopped_names.add(NODE)
     failed_nodes = ("r08n01", "r09n01", "r10n01", "r11n01")
     cluster.control_processes("kill", *failed_nodes)
     cluster.wait_until_down(NODE, *failed_nodes)
     identity = read_disk_identity(cluster)
 
-    result = cluster.run_command(*SWAP, make_swap_flag(cluster), "--timeout=5s", check=False)
+    result = cluster.run_command(*command, make_swap_flag(cluster), "--timeout=5s", check=False)
     assert result.returncode == EXIT_REFUSED and "pieces that a group needs" in str(result)
     assert read_disk_identity(cluster) == identity
     cluster.control_processes("start", *failed_nodes)
-    cluster.run_command(*SWAP, make_swap_flag(cluster))
+    cluster.run_command(*command, make_swap_flag(cluster))
     cluster.stopped_names.remove(NODE)
     assert read_disk_identity(cluster) != identity
     objects.verify_objects()
 
 
-def test_restarted_swap_replaces_a_disk_that_still_refills(cluster: ObservedCluster) -> None:
+@pytest.mark.parametrize("copies_disk", [False, True])
+def test_restarted_swap_replaces_a_disk_that_still_refills(
+    cluster: ObservedCluster, copies_disk: bool
+) -> None:
+    if copies_disk:
+        cluster.run_local("add-rack")
     cluster.create_objects().put_objects("object", [200_000] * 40)
     cluster.run_command("config", "set", "rebuild_bytes_per_second", "10KiB/s")
     with start_command(cluster, *SWAP, make_swap_flag(cluster)) as swap:
         swap.wait_for_progress("refilling")
     identity = read_disk_identity(cluster)
-    with start_command(cluster, *SWAP, make_swap_flag(cluster), "--restart") as swap:
+    arguments = SWAP[:-1] if copies_disk else SWAP
+    with start_command(cluster, *arguments, make_swap_flag(cluster), "--restart") as swap:
         swap.wait_for_progress("refilling")
         cluster.run_command("config", "set", "rebuild_bytes_per_second", "1GiB/s")
+        if copies_disk:
+            swap.wait_for_progress("Copying the slots")
         swap.wait_for_report()
     assert read_disk_identity(cluster) != identity
 

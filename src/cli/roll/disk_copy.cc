@@ -89,7 +89,8 @@ bool has_swap_begun(const NodeProgress& node, const RollState& state) {
   const auto entry = state.nodes.find(node.info.name);
   const bool has_readable_slots = node.info.is_up && node.slot_count > 0 &&
                                   !state.has_phase(node.info.name, NodePhase::kExecuted);
-  return node.is_refilling || (state.owns_lease(node.info) && !has_readable_slots) ||
+  return (node.is_refilling && !state.replaces_refilling_disk) ||
+         (state.owns_lease(node.info) && !has_readable_slots) ||
          (entry != state.nodes.end() && entry->second.disk_id != node.info.disk_id);
 }
 
@@ -101,6 +102,7 @@ Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState
     if (has_swap_begun(progress, saved_state)) return "";
     if (progress.info.lease && !saved_state.owns_lease(progress.info))
       return "be released from another lease";
+    if (progress.info.is_up && progress.is_refilling) return "finish refilling its present disk";
     return progress.info.is_up && !progress.is_serving ? "send a heartbeat or be marked down" : "";
   });
   DODECA_RETURN_IF_ERROR(node);

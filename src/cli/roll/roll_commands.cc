@@ -354,6 +354,7 @@ Result<Report> execute_roll(LongOperation& operation, const Arguments& arguments
   for (const NodeId id : get_node_ids(*roll->map)) {
     if (context.state.owns_lease(roll->map->get_node(id))) context.inherited_lease_nodes.insert(id);
   }
+  context.state.replaces_refilling_disk |= is_disk_swap && arguments.is_specified("restart");
   if (drained_node != kNoNode) {
     DODECA_RETURN_IF_ERROR(copy_slots_from_node(operation, drained_node, context.state));
   }
@@ -361,7 +362,6 @@ Result<Report> execute_roll(LongOperation& operation, const Arguments& arguments
     const NodeId id = *roll->nodes.begin();
     const NodeInfo& node = roll->map->get_node(id);
     if (!context.state.old_disk_id || !node.is_up) context.state.old_disk_id = node.disk_id;
-    context.state.replaces_refilling_disk |= arguments.is_specified("restart");
     const auto progress_by_node = context.fetch_progress({id});
     DODECA_RETURN_IF_ERROR(progress_by_node);
     context.detect_replaced_disk(progress_by_node->at(id));

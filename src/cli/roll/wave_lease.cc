@@ -107,10 +107,12 @@ class WaveLease {
            select_min_piece_count(map, options_, context_.state, wave_) == min_piece_count_;
   }
 
-  // The leader renews the lease of a down node without an evaluation, but a swap erases its disk.
+  // The leader renews the lease of a down node without an evaluation, but a command may erase its
+  // disk.
   bool has_needed_disk(const ClusterMap& map, NodeId id) const {
     const NodeInfo& node = map.get_node(id);
-    return !node.is_up && node.disk_id == context_.state.old_disk_id &&
+    return !node.is_up && context_.has_work(id, node) &&
+           node.disk_id == context_.state.old_disk_id.value_or(node.disk_id) &&
            evaluate_as_new_request(map, {id}, kWriteQuorum).outcome == AdmissionOutcome::kUnsafe;
   }
 
