@@ -61,6 +61,11 @@ Task<Result<std::optional<WriteRecord>>> Proposer::prepare_upload_tombstone(
 
 Task<Status> Proposer::write_guard(Tag base) {
   WriteRecord guard = make_guard(paxos, record, draw_record_id(), std::move(base));
+  // The collected head may have been a link, and an unversioned guard supersedes the null version.
+  if (!paxos.get_latest_record() && record.key.kind == KeyKind::kObject &&
+      connection.get_map()->find_versioning(record.key.bucket) != nullptr) {
+    guard.version->extension.modify_value().is_link = true;
+  }
   DODECA_CO_RETURN_IF_ERROR(co_await registers.commit_record(guard));
   paxos.record_own_guard(std::move(guard));
   co_return Status{};

@@ -24,6 +24,13 @@ Status check_same_write(const WriteRecord& stored, const WriteRecord& record) {
                     record.id.timestamp_us, record.id.random);
 }
 
+// Release 0.4.0 has logged withdrawals of live versions, which an index rebuild can apply first.
+bool replaces_withdrawal(const WriteRecord& record, const WriteRecord& stored) {
+  return stored.version && stored.version->kind == WriteKind::kWithdrawal && record.version &&
+         record.version->kind != WriteKind::kWithdrawal && stored.key == record.key &&
+         stored.blobs == record.blobs;
+}
+
 bool is_removal(const LogRecord& record) {
   const auto* mutation = std::get_if<ShardMutation>(&record.mutation);
   return mutation != nullptr && !mutation->marks;
@@ -165,8 +172,12 @@ Result<PutWriteResult> LogApplier::apply_write(ShardStatus& shard, const WriteRe
   const WriteId id = logged_record.id;
   IdEntry& entry = tables_.modify_entry(group, id);
   std::optional<WriteRecord> stored_record;
-  if (entry.write) {
-    stored_record = tables_.decode_record(*entry.write);
+  if (entry.write) stored_record = tables_.decode_record(*entry.write);
+  if (stored_record && replaces_withdrawal(logged_record, *stored_record)) {
+    remove_write(shard, id, {.keeps_blobs = true});
+    stored_record.reset();
+  }
+  if (stored_record) {
     DODECA_RETURN_IF_ERROR(check_same_write(*stored_record, logged_record));
   }
   ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(logged_record.key, group));

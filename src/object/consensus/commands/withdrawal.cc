@@ -18,9 +18,12 @@ class VoidCommand final : public KeyCommand {
   Task<Status> check_precondition(Proposer& /*proposer*/) override { co_return Status{}; }
 
   Task<Status> extend_value(Proposer& proposer) override {
-    // The withdrawal needs a version above it.
-    if (precedes_withdrawal_ && proposer.paxos.is_latest_record_collected())
+    // The withdrawal needs a version above it. In the key of the null version, a guard would also
+    // supersede the next conditional write of the name.
+    if (precedes_withdrawal_ && proposer.paxos.is_latest_record_collected() &&
+        proposer.record.key.kind != KeyKind::kVersion) {
       DODECA_CO_RETURN_IF_ERROR(co_await proposer.write_guard(get_absent_base(proposer.paxos)));
+    }
     co_return proposer.paxos.add_void_write(write_);
   }
 
@@ -28,6 +31,20 @@ class VoidCommand final : public KeyCommand {
   VoidWrite write_;
   bool precedes_withdrawal_;
 };
+
+// Returns whether a higher head may have left `stage` as a version. Requires: `proposer` has the
+// chosen value.
+bool may_be_noncurrent_version(const Proposer& proposer, const WriteRecord& stage) {
+  if (stage.key.kind != KeyKind::kObject ||
+      proposer.connection.get_map()->find_versioning(stage.key.bucket) == nullptr) {
+    return false;
+  }
+  const Acceptance& acceptance = proposer.paxos.get_acceptance();
+  const bool lists_all_writes = acceptance.recent_ids.size() == acceptance.write_count &&
+                                stage.begin_epoch >= proposer.paxos.get_horizon();
+  return !lists_all_writes || find_write_number(acceptance, stage.id) > 0 ||
+         is_write_cancelled(acceptance, stage.id);
+}
 
 Task<Status> withdraw_below_latest_record(Proposer& proposer, WriteRecord stage) {
   const std::optional<WriteRecord>& latest = proposer.paxos.get_latest_record();
@@ -64,6 +81,7 @@ Task<Status> finish_or_withdraw_write(ReadContext& context, WriteRecord stage) {
   DODECA_CO_RETURN_IF_ERROR(co_await proposer.begin_without_write(stage.key));
   VoidCommand command({stage.id, stage.begin_epoch}, /*precedes_withdrawal=*/true);
   DODECA_CO_RETURN_IF_ERROR(co_await run_key_command(proposer, command));
+  if (may_be_noncurrent_version(proposer, stage)) co_return Status{};
   co_return co_await withdraw_below_latest_record(proposer, std::move(stage));
 }
 

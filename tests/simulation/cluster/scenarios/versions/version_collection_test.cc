@@ -1,6 +1,5 @@
 // Checkpoints, stage collectors and index rebuilds must remove no live version.
 
-#include "common/rare_path.h"
 #include "object/consensus/commands/withdrawal.h"
 #include "object/rounds/write_id.h"
 #include "object/versioning/version_client.h"
@@ -19,6 +18,14 @@ Task<Status> write_conditionally(Machine& gateway, ObjectKey key, std::string et
   DODECA_CO_RETURN_IF_ERROR(co_await writer->append(Buffer::copy_from("content")));
   const ObjectAttributes attributes{std::move(etag), gateway.process->get_wall_time()};
   co_return co_await writer->commit(attributes);
+}
+
+// Does what an owner does with an old `stage`.
+Task<Status> collect_stage(ClusterConnection& connection, WriteRecord stage) {
+  ReadContext context{connection};
+  stage.version.reset();
+  stage.is_saved = false;
+  co_return co_await finish_or_withdraw_write(context, std::move(stage));
 }
 
 class VersionCollectionTest : public testing::Test {
@@ -115,6 +122,53 @@ TEST_F(UnfinishedNullRemovalTest, RemovalIsCollectedOnceTheHeadHasPassedIt) {
   run_checkpoint();
   const Status status = check_no_garbage(cluster_);
   EXPECT_TRUE(status) << status.error().message;
+}
+
+TEST_F(VersionCollectionTest, StageOfANoncurrentVersionIsNotWithdrawn) {
+  set_versioning(true);
+  const WriteRecord source = put_version();
+  ASSERT_TRUE(run_task(machine_.client->link_blobs(key_, source.blobs, {"linked"})));
+  const WriteRecord linked = read_record(key_);
+  put_version();
+  ASSERT_TRUE(run_task(collect_stage(*machine_.connection, linked)));
+  EXPECT_EQ(read_etag(find_version_key(linked).value()), "linked");
+}
+
+TEST_F(VersionCollectionTest, StageOfACollectedNullVersionHidesNoLaterOne) {
+  WriteRecord stage = put_version();
+  set_versioning(true);
+  put_version();
+  set_versioning(false);
+  ASSERT_TRUE(run_task(versions_.remove_version(null_key_)));
+  run_checkpoint();
+  stage.key = null_key_;
+  stage.id = draw_write_id(*machine_.process);
+  stage.begin_epoch = cluster_.get_map().epoch;
+  ASSERT_TRUE(run_task(collect_stage(*machine_.connection, stage)));
+  ASSERT_TRUE(run_task(write_conditionally(machine_, key_, "later")));
+  EXPECT_EQ(read_etag(null_key_), "later");
+}
+
+// The link that has ended the head has missed the null version, whose writer has then failed.
+TEST_F(VersionCollectionTest, GuardOfACollectedHeadKeepsTheNullVersion) {
+  set_versioning(true);
+  set_versioning(false);
+  const WriteRecord null_version = put_version();
+  WriteRecord link{draw_write_id(*machine_.process),
+                   cluster_.get_map().epoch,
+                   key_,
+                   {},
+                   Version{.is_tombstone = true}};
+  assign_derived_tag(*link.version, WriteKind::kConditional, null_version.version->tag,
+                     {1, link.id});
+  link.version->extension.modify_value().is_link = true;
+  link.is_saved = true;
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) store_record(slot, link);
+  run_checkpoint();
+  ASSERT_EQ(read_record(null_key_).id, null_version.id);
+  ASSERT_TRUE(run_task(versions_.refresh_head(key_)));
+  EXPECT_EQ(read_etag(null_key_), null_version.version->attributes.etag);
+  EXPECT_EQ(cluster_.read_object(key_.name), kObjectSize);
 }
 
 TEST_F(VersionCollectionTest, RebuiltIndexesKeepANullVersionThatTheirSourceHasMissed) {
