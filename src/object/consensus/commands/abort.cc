@@ -2,6 +2,7 @@
 
 #include "object/consensus/commands/withdrawal.h"
 #include "object/consensus/paxos_driver.h"
+#include "object/multipart/later_part_check.h"
 #include "object/rounds/stage_round.h"
 #include "record/staged_expiry.h"
 #include "record/upload_tombstone.h"
@@ -26,6 +27,9 @@ class AbortCommand final : public KeyCommand {
   }
 
   Task<Status> extend_value(Proposer& proposer) override {
+    // The error promises that the abort has no effect.
+    if (!has_proposed_)
+      DODECA_CO_RETURN_IF_ERROR(co_await check_no_later_part(proposer, upload_id_));
     proposer.paxos.set_aborted_upload(upload_id_);
     has_proposed_ = true;
     co_return Status{};

@@ -1,6 +1,7 @@
 #include "object/consensus/commands/completion.h"
 
 #include "common/rare_path.h"
+#include "object/multipart/later_part_check.h"
 #include "object/multipart/part_listing.h"
 #include "record/index_name.h"
 
@@ -27,6 +28,7 @@ Task<Status> CompletionCommand::extend_value(Proposer& proposer) {
   if (!*tombstone) co_return make_closed_upload_error();
   upload_tombstone_ = std::move(*tombstone);
   DODECA_CO_RETURN_IF_ERROR(co_await part_check_);
+  DODECA_CO_RETURN_IF_ERROR(co_await check_no_later_part(proposer, upload_id_));
   co_return co_await ConditionalWriteCommand::extend_value(proposer);
 }
 

@@ -1,0 +1,51 @@
+#include "object/multipart/multipart.h"
+#include "simulation/cluster/harness/scripted_cluster.h"
+#include "simulation/cluster/harness/test_requester.h"
+#include "simulation/cluster/workloads/multipart_workload.h"
+
+namespace dodeca {
+namespace {
+
+// The parameter says whether a completion or an abort closes the upload.
+class DelayedClosingTest : public testing::TestWithParam<bool> {
+ protected:
+  template <class T>
+  T run_task(Task<T> task) {
+    return cluster_.simulator.run_task(*machine_.process, std::move(task));
+  }
+  Status close_upload(const ObjectKey& upload, TimePoint arrival_time) {
+    TestRequester requester(arrival_time);
+    if (!GetParam()) return run_task(abort_upload(*machine_.client, upload, &requester));
+    const auto assemble = [](const OpenUpload& listing) {
+      return AssembledObject{{listing.parts.at(0).blob.value()}, listing.parts.at(0).attributes};
+    };
+    return run_task(complete_upload(*machine_.client, upload, {1, 1}, assemble, {}, &requester))
+        .map([](const AssembledObject&) {});
+  }
+
+  ScriptedCluster cluster_{{.group_count = 1}};
+  Machine& machine_ = cluster_.get_operator();
+};
+
+TEST_P(DelayedClosingTest, KeepsALaterPart) {
+  ObjectClient& client = *machine_.client;
+  const ObjectKey key = cluster_.make_key("key");
+  const ObjectKey upload = make_upload_key(key, run_task(client.create_upload(key, {})).value());
+  ASSERT_TRUE(run_task(write_part(client, make_part_key(upload, 1), 1, 1000)));
+  const TimePoint early_time = machine_.process->get_time();
+  cluster_.simulator.run_for(1s);
+  ASSERT_TRUE(run_task(write_part(client, make_part_key(upload, 2), 2, 1000)));
+  const TimePoint late_time = machine_.process->get_time();
+  cluster_.simulator.run_for(1s);
+
+  EXPECT_TRUE(has_error_code(close_upload(upload, early_time), ErrorCode::kSuperseded));
+  const Result<OpenUpload> listing = run_task(read_open_upload(client, upload, {}));
+  ASSERT_TRUE(listing);
+  EXPECT_EQ(listing->parts.size(), 2);
+  EXPECT_TRUE(close_upload(upload, late_time));
+}
+
+INSTANTIATE_TEST_SUITE_P(Requests, DelayedClosingTest, testing::Bool());
+
+}  // namespace
+}  // namespace dodeca
