@@ -107,7 +107,6 @@ Task<Result<bool>> cancel_write(Proposer& proposer) {
     base.version->extension.modify_value().is_link = true;
   } else if (base.key.kind == KeyKind::kVersion && object != nullptr) {
     base.version->extension = make_explicit_extension(*base.version);
-    base.version->attributes.superseded_date = {};
   }
   const Status status =
       co_await stage_copy(proposer, std::move(base), *tag, get_last_revision_counter(*tag) + 1);

@@ -137,7 +137,8 @@ class VersionRevisionCommand final : public VersionCommand {
         versioning->has_object_lock)
       base = {std::max(base.epoch, map->epoch), base.counter + 1, id};
     Version version = revision_;
-    version.attributes.superseded_date = {};  // Owners merge only those of heads.
+    // Only the id of the null version has named other bytes.
+    if (!version.extension->is_null_version) version.attributes.superseded_date = {};
     assign_derived_tag(version, WriteKind::kTagRevision, base,
                        {get_last_revision_counter(base) + 1, id});
     proposer.append_own_entry(std::move(version), /*has_stored_base=*/true);
