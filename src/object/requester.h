@@ -33,6 +33,9 @@ class Requester {
   // Fails if the client has abandoned the write. It is called after the reads that determine the
   // write's tag, and before anything can make the write visible. Calls may overlap.
   virtual Task<Status> check_cancellation() = 0;
+  // Called without a suspension before a write of an object takes the versioning of its bucket
+  // from the map. After a failure, the write has no effect.
+  virtual Status check_label() { return {}; }
   // Adds what is known of the client only after the stage.
   virtual void amend_attributes(ObjectAttributes& /*attributes*/) const {}
 

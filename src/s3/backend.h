@@ -3,6 +3,7 @@
 #include "bucket/section_cache.h"
 #include "cluster/attempt_query.h"
 #include "object/list/listing.h"
+#include "s3/abandonment/recreation_tracker.h"
 
 namespace dodeca {
 class VersionClient;
@@ -51,8 +52,15 @@ class Backend {
                                                 bucket_name);
   }
 
+  // Up to date with the local map.
+  const RecreationTracker& update_recreation_tracker(TimePoint now) {
+    recreation_tracker_.observe_map(*get_map(), now);
+    return recreation_tracker_;
+  }
+
  private:
   SectionCache section_cache_;
+  RecreationTracker recreation_tracker_;
 };
 
 // Returns the entry `name` of the buckets or the access keys, which keeps its map alive. It returns

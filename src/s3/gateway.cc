@@ -32,6 +32,7 @@ class ClusterBackend final : public s3::Backend {
       : connection_(runtime, require_node_confirmation(std::move(options))),
         client_(ObjectClient::create(connection_, std::move(client_options))) {
     if (expires_uploads) tasks_.spawn(run_upload_expiry(connection_, *client_));
+    tasks_.spawn(track_recreations());
   }
 
   ClusterConnection& get_connection() { return connection_; }
@@ -97,6 +98,15 @@ class ClusterBackend final : public s3::Backend {
  private:
   // Each listing buffers a response of every node, and makes every node scan its index.
   static constexpr std::size_t kMaxRunningListingCount = 32;
+
+  Task<> track_recreations() {
+    Runtime& runtime = connection_.get_runtime();
+    while (true) {
+      update_recreation_tracker(runtime.get_time());
+      const Epoch next_epoch = get_map()->epoch + 1;
+      co_await connection_.get_map_history().wait_for_epoch(next_epoch, runtime.get_time() + 1min);
+    }
+  }
 
   template <class Operation>
   std::invoke_result_t<Operation> retry_after_pause(Operation operation) {

@@ -162,6 +162,7 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
     const S3Result<BucketId> bucket_id = co_await find_bucket(backend_, request.bucket);
     DODECA_CO_RETURN_IF_ERROR(bucket_id);
     context.bucket_id = *bucket_id;
+    requester.set_bucket(*bucket_id);
     // The bucket may have entered the map just now, with its policy.
     if (backend_.get_map()->epoch != initial_epoch)
       DODECA_CO_RETURN_IF_ERROR(access.authorize_route(*route));

@@ -35,7 +35,10 @@ Task<Status> TwoRoundWrite::run_attempt(const GroupRoute& route) {
     if (*position == ArrivalOrder::Position::kOverwritten)
       co_return co_await finish_as_overwritten(route);
   }
-  if (phase_ != Phase::kCommitting) label_version(*connection_.get_map(), record_.key, version_);
+  if (phase_ != Phase::kCommitting) {
+    if (requester_ != nullptr) DODECA_CO_RETURN_IF_ERROR(requester_->check_label());
+    label_version(*connection_.get_map(), record_.key, version_);
+  }
   phase_ = Phase::kCommitting;
   CommitValidation validation(connection_, version_.tag);
   DODECA_CO_RETURN_IF_ERROR(

@@ -82,7 +82,18 @@ Task<Status> WriteRequester::finish_request() {
   co_return {};
 }
 
+// The later writes of the key may have gone to a bucket that this one has replaced.
+Status WriteRequester::check_bucket_precedes_request() {
+  if (!writes_keys_ || !bucket_ || !arrival_) return {};
+  const RecreationTracker& tracker = backend_.update_recreation_tracker(runtime_.get_time());
+  if (tracker.get_max_deletion_time(*bucket_) <= arrival_->estimated_time + kMaxPromptWriteAge)
+    return {};
+  return make_error(ErrorCode::kSuperseded,
+                    "the request was delayed, and its bucket may have been replaced meanwhile");
+}
+
 Task<Status> WriteRequester::check_cancellation() {
+  DODECA_CO_RETURN_IF_ERROR(check_bucket_precedes_request());
   if (detect_close()) {
     if (!upload_key_) co_return make_close_error();
     DODECA_CO_RETURN_IF_ERROR(co_await check_closed_upload());

@@ -21,6 +21,8 @@ class WriteRequester final : public Requester {
 
   // Call for a write, after its authentication. `writes_keys` is false for a change of a bucket.
   void begin_write(const Authorization& authorization, bool writes_keys);
+  // Call once the name of the bucket is resolved.
+  void set_bucket(BucketId bucket) { bucket_ = bucket; }
   AttemptTracker& get_attempt_tracker() { return attempt_tracker_; }
   // Declares that the body is the content of `key`. If the request is presigned, a close after the
   // body then cancels it only if it might undo an acknowledged write.
@@ -39,6 +41,7 @@ class WriteRequester final : public Requester {
 
  private:
   bool detect_close() const;
+  Status check_bucket_precedes_request();
   std::optional<Duration> get_header_age() const;
   Task<Status> check_closed_upload();
   bool is_before_upload(WallTime version_date) const;
@@ -51,6 +54,7 @@ class WriteRequester final : public Requester {
   TimePoint start_time_;
   AttemptTracker attempt_tracker_{runtime_, backend_};
   bool writes_keys_ = false;
+  std::optional<BucketId> bucket_;
   std::optional<RequestArrival> arrival_;    // Set by finish_request.
   bool is_presigned_ = false;                // Also for a form. Only then are the next two set.
   std::optional<WallSeconds> signing_time_;  // Signature Version 2 has none.

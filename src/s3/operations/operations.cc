@@ -73,6 +73,9 @@ Task<S3Result<WriteRecord>> read_record(OperationContext& context, CachePolicy p
     key = co_await select_version(context.backend, std::move(*key), *id);
   DODECA_CO_RETURN_IF_ERROR(key);
   Result<WriteRecord> record = co_await context.get_object_client().get_record(*key, policy);
+  if (context.request.find_parameter("versionId"))
+    DODECA_CO_RETURN_IF_ERROR(
+        check_selected_version(context.backend, *key, record ? &*record : nullptr));
   while (!record) {
     if (auto failure = co_await explain_read_error(context.backend, *key, record.error()))
       co_return std::move(*failure);

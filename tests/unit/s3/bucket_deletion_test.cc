@@ -94,5 +94,49 @@ TEST_F(BucketDeletionTest, StaleMapDoesNotDenyACopySourceInARecreatedBucket) {
   EXPECT_EQ(get_outcome(request), "200");
 }
 
+// None of these requests writes, so no owner refuses it.
+std::vector<Request> list_unwritten_requests() {
+  const std::string id = format_version_id({1, 1, {1, 1}});
+  const auto make_batch = [](const std::string& element) {
+    return Request{"POST",
+                   "/bucket?delete=",
+                   {},
+                   "<Delete><Object><Key>key</Key>" + element + "</Object></Delete>"};
+  };
+  return {{"DELETE", "/bucket/key?versionId=" + id},
+          make_batch("<VersionId>" + id + "</VersionId>"),
+          make_batch("<ETag>*</ETag>"),
+          {"PUT", "/other/copy", {{"x-amz-copy-source", "bucket/key?versionId=" + id}}}};
+}
+
+class StaleAnswerTest : public BucketDeletionTest,
+                        public testing::WithParamInterface<std::size_t> {};
+
+TEST_P(StaleAnswerTest, StaleMapGivesNoAnswerAboutARecreatedBucket) {
+  recreate_through_other_gateway();
+  backend_.before_object_operation = [this] { return refresh_local_map(backend_); };
+  EXPECT_EQ(get_outcome(list_unwritten_requests()[GetParam()]), "503 ServiceUnavailable");
+}
+
+INSTANTIATE_TEST_SUITE_P(Requests, StaleAnswerTest,
+                         testing::Range<std::size_t>(0, list_unwritten_requests().size()));
+
+TEST_F(BucketDeletionTest, DelayedWriteDoesNotEnterARecreatedBucket) {
+  put_object("first", "content");
+  // Another gateway creates "late". The gateway learns of it only after its re-creation.
+  ClusterMap& map = backend_.committed_map;
+  map.deleted_buckets[BucketId{1001}] = ++map.epoch;
+  map.buckets["late"] = {BucketId{1002}};
+  backend_.before_monitor_request = [this] { return server_process_.sleep_for(1s); };
+  const Request request{"PUT", "/late/key", {}, "content"};
+  EXPECT_EQ(get_outcome(request), "503 ServiceUnavailable");
+  EXPECT_EQ(get_outcome({"GET", "/late/key"}), "404 NoSuchKey");
+  EXPECT_EQ(get_outcome(request), "200");
+
+  map.buckets["new"] = {BucketId{1003}};
+  ++map.epoch;
+  EXPECT_EQ(get_outcome({"PUT", "/new/key", {}, "content"}), "200");
+}
+
 }  // namespace
 }  // namespace dodeca::s3

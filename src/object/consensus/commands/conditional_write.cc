@@ -38,6 +38,7 @@ Task<Status> ConditionalWriteCommand::extend_value(Proposer& proposer) {
   Version version = derive_replacing_version(proposer.paxos, proposer.record);
   if (proposer.paxos.find_object() == nullptr)
     DODECA_CO_RETURN_IF_ERROR(co_await proposer.write_guard(get_absent_base(proposer.paxos)));
+  if (proposer.requester != nullptr) DODECA_CO_RETURN_IF_ERROR(proposer.requester->check_label());
   proposer.append_own_entry(std::move(version), /*has_stored_base=*/true);
   co_return Status{};
 }

@@ -126,10 +126,16 @@ Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext&
   // It is the only valid parameter.
   if (!source.parameters.empty())
     key = co_await select_version(context.backend, std::move(*key), source.parameters[0].value);
+  if (!key)
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await confirm_bucket(context.backend, source.bucket, *source_bucket));
   DODECA_CO_RETURN_IF_ERROR(key);
   DODECA_CO_RETURN_IF_ERROR(co_await context.reserve_memory(kInitialReservationSize));
   Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
       *key, range->value_or(ByteRange()), select_cache_policy(request, "x-amz-copy-source-"));
+  if (!source.parameters.empty())
+    DODECA_CO_RETURN_IF_ERROR(
+        check_selected_version(context.backend, *key, reader ? &(*reader)->get_record() : nullptr));
   if (!reader) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await confirm_bucket(context.backend, source.bucket, *source_bucket));

@@ -1,5 +1,6 @@
 #include "s3/abandonment/keep_alive.h"
 #include "s3/authorization/authorizer.h"
+#include "s3/operations/bucket_lookup.h"
 #include "s3/operations/object/deletion.h"
 #include "s3/operations/object/object_operations.h"
 #include "s3/operations/versioning/version_access.h"
@@ -84,8 +85,8 @@ Task<Status> run_entry(OperationContext& context, DeletionBatch& batch, BatchEnt
   if (id && batch.is_versioned) key = make_version_key(key, *id);
   if (id && !batch.is_versioned && *id != kNullVersionId) co_return Status{};
   Status status;
-  const auto marker =
-      co_await run_deletion(context, {key, entry.conditions, /*defers_refresh=*/true}, status);
+  Deletion deletion{key, entry.conditions, id.has_value(), /*defers_refresh=*/true};
+  const auto marker = co_await run_deletion(context, std::move(deletion), status);
   entry.status =
       marker.map([&](std::optional<VersionId> marker_id) { entry.delete_marker = marker_id; });
   if (key.kind != KeyKind::kVersion) co_return status;
@@ -151,6 +152,12 @@ std::size_t get_max_response_size(DeletionBatch batch) {
   return 5 * make_batch_response(batch).content_length + kMaxOutcomeSize * batch.deletions.size();
 }
 
+// The owners refuse the writes of a deleted bucket, but a refused deletion and the removal of an
+// absent version write nothing.
+Task<S3Status> confirm_unwritten_result(OperationContext& context) {
+  return confirm_bucket(context.backend, context.request.bucket, context.bucket_id);
+}
+
 OperationTask run_batch(OperationContext& context, DeletionBatch& batch) {
   batch.deadline = context.runtime.get_time() + kBatchTimeout;
   TaskScope workers;
@@ -161,6 +168,11 @@ OperationTask run_batch(OperationContext& context, DeletionBatch& batch) {
   DODECA_CO_RETURN_IF_ERROR(batch.client_status);
   // Clients repeat a failed request, but some ignore the errors of single keys.
   DODECA_CO_RETURN_IF_ERROR(batch.last_failure);
+  if (std::ranges::any_of(batch.deletions, [](const BatchEntry& entry) {
+        return entry.version_id || !entry.status;
+      })) {
+    DODECA_CO_RETURN_IF_ERROR(co_await confirm_unwritten_result(context));
+  }
   co_return make_batch_response(batch);
 }
 
@@ -177,13 +189,17 @@ OperationTask delete_object(OperationContext& context) {
   S3Result<ObjectKey> key = context.get_object_key();
   std::optional<std::string_view> version_id = request.find_parameter("versionId");
   if (version_id) key = co_await select_version(context.backend, std::move(*key), *version_id);
-  if (!key && key.error().code.name == kNoSuchVersion.name) co_return response;
+  if (!key && key.error().code.name == kNoSuchVersion.name) {
+    DODECA_CO_RETURN_IF_ERROR(co_await confirm_unwritten_result(context));
+    co_return response;
+  }
   DODECA_CO_RETURN_IF_ERROR(key);
   const bool is_version = key->kind == KeyKind::kVersion;
   Status cluster_status;
-  const auto marker =
-      co_await run_deletion(context, {std::move(*key), std::move(*conditions)}, cluster_status);
+  Deletion deletion{std::move(*key), std::move(*conditions), version_id.has_value()};
+  const auto marker = co_await run_deletion(context, std::move(deletion), cluster_status);
   DODECA_CO_RETURN_IF_ERROR(marker);
+  if (is_version) DODECA_CO_RETURN_IF_ERROR(co_await confirm_unwritten_result(context));
   if (*marker) response.add_header(kDeleteMarkerHeader, "true");
   if (*marker || is_version)
     response.add_header(kVersionIdHeader, *marker ? format_version_id(**marker) : *version_id);

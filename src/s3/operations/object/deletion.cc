@@ -35,29 +35,29 @@ class ConditionCheck {
   S3Status result_;
 };
 
-}  // namespace
+// For the removal of the null version as a deletion of its object, which versioning would turn into
+// a delete marker.
+class UnversionedRequester final : public Requester {
+ public:
+  explicit UnversionedRequester(OperationContext& context) : context_(context) {}
 
-S3Result<DeletionConditions> parse_deletion_conditions(
-    std::optional<std::string_view> etag, std::optional<std::string_view> modification_time,
-    std::optional<std::string_view> size) {
-  DeletionConditions conditions;
-  if (etag) conditions.etag = *etag;
-  if (modification_time) {
-    conditions.modification_time = parse_http_date(*modification_time);
-    if (!conditions.modification_time)
-      conditions.modification_time = parse_iso_date(*modification_time);
-    if (!conditions.modification_time)
-      return make_argument_error("LastModifiedTime", *modification_time, "must be a date");
+  RequestArrival get_arrival() const override { return context_.requester.get_arrival(); }
+  Task<Status> check_cancellation() override { return context_.requester.check_cancellation(); }
+  Status check_label() override {
+    has_refused_ = is_versioned(context_.backend, context_.bucket_id);
+    if (!has_refused_) return {};
+    return make_error(ErrorCode::kSuperseded, "versioning was enabled during the deletion");
   }
-  if (size) {
-    conditions.size = parse_unsigned(*size);
-    if (!conditions.size) return make_argument_error("Size", *size, "must be a number of bytes");
-  }
-  return conditions;
-}
+  bool has_refused() const { return has_refused_; }
 
-Task<S3Result<std::optional<VersionId>>> run_deletion(OperationContext& context, Deletion deletion,
-                                                      Status& cluster_status) {
+ private:
+  OperationContext& context_;
+  bool has_refused_ = false;
+};
+
+Task<S3Result<std::optional<VersionId>>> delete_key(OperationContext& context,
+                                                    const Deletion& deletion, Requester& requester,
+                                                    Status& cluster_status) {
   const ObjectKey& key = deletion.key;
   const bool is_version = key.kind == KeyKind::kVersion;
   ConditionCheck check(deletion);
@@ -83,7 +83,7 @@ Task<S3Result<std::optional<VersionId>>> run_deletion(OperationContext& context,
         removed.map([&](std::optional<Version>& value) { version = value.value_or(Version()); });
   } else if (status) {
     status = co_await context.get_object_client().delete_object(key, check.make_condition(),
-                                                                &context.requester, &version);
+                                                                &requester, &version);
   }
   if (has_error_code(status, ErrorCode::kConditionFailed))
     co_return S3Failure(check.get_result().error());
@@ -91,6 +91,44 @@ Task<S3Result<std::optional<VersionId>>> run_deletion(OperationContext& context,
   DODECA_CO_RETURN_IF_ERROR(status);
   if (!version.extension->is_delete_marker) co_return std::nullopt;
   co_return get_version_id(*version.extension);
+}
+
+}  // namespace
+
+S3Result<DeletionConditions> parse_deletion_conditions(
+    std::optional<std::string_view> etag, std::optional<std::string_view> modification_time,
+    std::optional<std::string_view> size) {
+  DeletionConditions conditions;
+  if (etag) conditions.etag = *etag;
+  if (modification_time) {
+    conditions.modification_time = parse_http_date(*modification_time);
+    if (!conditions.modification_time)
+      conditions.modification_time = parse_iso_date(*modification_time);
+    if (!conditions.modification_time)
+      return make_argument_error("LastModifiedTime", *modification_time, "must be a date");
+  }
+  if (size) {
+    conditions.size = parse_unsigned(*size);
+    if (!conditions.size) return make_argument_error("Size", *size, "must be a number of bytes");
+  }
+  return conditions;
+}
+
+Task<S3Result<std::optional<VersionId>>> run_deletion(OperationContext& context, Deletion deletion,
+                                                      Status& cluster_status) {
+  if (!deletion.has_version_id || deletion.key.kind == KeyKind::kVersion)
+    co_return co_await delete_key(context, deletion, context.requester, cluster_status);
+  if (!is_versioned(context.backend, context.bucket_id)) {
+    UnversionedRequester requester(context);
+    auto marker = co_await delete_key(context, deletion, requester, cluster_status);
+    // A condition may have been checked against a numbered version.
+    const bool is_refused = requester.has_refused() || (!marker && cluster_status);
+    if (!is_refused || !is_versioned(context.backend, context.bucket_id)) co_return marker;
+  }
+  deletion.key = make_version_key(deletion.key, kNullVersionId);
+  deletion.defers_refresh = false;
+  cluster_status = {};
+  co_return co_await delete_key(context, deletion, context.requester, cluster_status);
 }
 
 }  // namespace dodeca::s3

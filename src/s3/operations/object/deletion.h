@@ -24,6 +24,7 @@ S3Result<DeletionConditions> parse_deletion_conditions(
 struct Deletion {
   ObjectKey key;  // Of an object or a version.
   DeletionConditions conditions;
+  bool has_version_id = false;  // The key of an object then stands for its null version.
   bool defers_refresh = false;  // See VersionChangeOptions.
 };
 

@@ -152,6 +152,9 @@ OperationTask get_object(OperationContext& context) {
     context.reservation = std::move(*reservation);
     Result<std::unique_ptr<ObjectReader>> reader = co_await context.get_object_client().open_object(
         *key, range, select_cache_policy(context.request, ""));
+    if (context.request.find_parameter("versionId"))
+      DODECA_CO_RETURN_IF_ERROR(check_selected_version(
+          context.backend, *key, reader ? &(*reader)->get_record() : nullptr));
     if (!reader) {
       if (auto failure = co_await explain_read_error(context.backend, *key, reader.error()))
         co_return std::move(*failure);

@@ -96,6 +96,15 @@ Task<std::optional<S3Failure>> explain_read_error(Backend& backend, ObjectKey ke
   co_return add_marker_headers(std::move(failure), **head);
 }
 
+S3Status check_selected_version(Backend& backend, const ObjectKey& key, const WriteRecord* record) {
+  if (key.kind == KeyKind::kVersion || !is_versioned(backend, key.bucket) ||
+      (record != nullptr && get_version_id(*record->version->extension) == kNullVersionId)) {
+    return {};
+  }
+  return make_s3_error(kServiceUnavailable, "versioning was enabled during the read of key={}",
+                       key.name);
+}
+
 S3Status check_not_delete_marker(const Version& version) {
   if (!version.extension->is_delete_marker) return {};
   S3Failure failure = add_marker_headers(

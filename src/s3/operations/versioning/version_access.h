@@ -27,6 +27,10 @@ Task<S3Result<ObjectKey>> select_version(Backend& backend, ObjectKey key,
 // Converts the error of a read of `key`, which select_version may have returned. It reads the head
 // again for its delete marker, and returns nothing if the key has an object by then.
 Task<std::optional<S3Failure>> explain_read_error(Backend& backend, ObjectKey key, Error error);
+// For a request with a version id, after its read of `key` has returned `record`, which may be
+// null. Fails if versioning was enabled since select_version, and the object is not the null
+// version.
+S3Status check_selected_version(Backend& backend, const ObjectKey& key, const WriteRecord* record);
 // Returns MethodNotAllowed for a delete marker.
 S3Status check_not_delete_marker(const Version& version);
 
