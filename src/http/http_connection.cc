@@ -54,6 +54,11 @@ Task<bool> HttpConnection::wait_for_hang_up(std::optional<Duration> arrival_age,
                                             Duration min_first_delay) {
   bool may_have_timed_out = max_input_gap_ >= kMinClientTimeout;
   if (arrival_age) {
+    // Ages from before a step of this clock are not comparable.
+    const Duration offset =
+        runtime_.get_wall_time().time_since_epoch() - runtime_.get_time().time_since_epoch();
+    if (std::chrono::abs(offset - std::exchange(wall_clock_offset_, offset)) >= 500ms)
+      min_arrival_age_.reset();
     // Without an earlier write, a recent date may come from a clock that is ahead.
     may_have_timed_out &= !min_arrival_age_ || *arrival_age -
                                                        std::min<Duration>(*min_arrival_age_, 0s) +

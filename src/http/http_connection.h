@@ -78,6 +78,7 @@ class HttpConnection : private HttpExchange {
   std::uint64_t request_count_ = 0;
   TimePoint arrival_time_;                   // Of the current request's header.
   std::optional<Duration> min_arrival_age_;  // Of the earlier writes. It shows a clock skew.
+  Duration wall_clock_offset_{};          // From the monotonic clock, at the last of those writes.
   TimePoint last_input_time_;             // Or the end of the previous response, if that is later.
   Duration max_input_gap_{};              // Before and within the current request.
   TimePoint send_deadline_;               // For the client to read all that has been written.

@@ -146,6 +146,19 @@ TEST_F(AbandonmentTest, WriteOnABusyConnectionWaitsForNoCloseDespiteASlowClock) 
   EXPECT_LT(simulator_.get_time() - start_time, 100ms);
 }
 
+TEST_F(AbandonmentTest, CorrectionOfTheGatewaysClockDelaysAtMostOneWrite) {
+  const std::string bytes = format_request({"PUT", "/bucket/a", {}, "content"});
+  TestConnection connection = open_connection();
+  TimePoint start_time;
+  for (const Duration change : {-5s, 5s, 0s}) {
+    server_process_.shift_wall_clock(change);
+    start_time = simulator_.get_time();
+    ASSERT_TRUE(connection.send_bytes(bytes));
+    ASSERT_EQ(connection.read_response().status, 200);
+  }
+  EXPECT_LT(simulator_.get_time() - start_time, 100ms);
+}
+
 TEST_F(AbandonmentTest, BodyThatAnOperationIgnoresDoesNotSkipTheCheckForAClose) {
   put_object("source", "source");
   simulator_.get_network().get_options().hang_up_delay = 200ms;
