@@ -34,8 +34,7 @@ Task<Result<WallTime>> read_cluster_time(ClusterConnection& connection, ObjectKe
 }
 
 bool needs_cluster_time(ClusterConnection& connection) {
-  const ClusterClock& clock = connection.get_clock();
-  return (!clock.has_samples() || clock.is_local_clock_wrong()) &&
+  return connection.get_clock().needs_samples() &&
          connection.get_map()->header.feature_version >= kFeatureVersion4;
 }
 

@@ -14,6 +14,12 @@ std::pair<WallTime, WallTime> ClockSamples::get_medians() const {
   return {times_[(times_.size() - 1) / 2], times_[times_.size() / 2]};
 }
 
+// The age limits what a monitor with a wrong clock costs.
+bool ClusterClock::needs_samples() const {
+  return !median_offset_ || is_local_clock_wrong() ||
+         (is_contradicted_ && runtime_.get_time() - sample_time_ >= 1s);
+}
+
 bool ClusterClock::is_local_clock_wrong() const {
   return median_offset_ && std::chrono::abs(get_local_offset() - *median_offset_) > kTolerance;
 }
@@ -27,6 +33,12 @@ void ClusterClock::add_samples(const ClockSamples& samples) {
   const Duration max_offset =
       upper.time_since_epoch() - samples.get_start_time().time_since_epoch();
   median_offset_ = std::clamp(get_offset(), min_offset, max_offset);
+  sample_time_ = samples.get_start_time();
+  is_contradicted_ = false;
+}
+
+void ClusterClock::compare_time(WallTime time, TimePoint send_time) {
+  is_contradicted_ |= time < convert_time(send_time) - kTolerance || time > get_time() + kTolerance;
 }
 
 Duration ClusterClock::get_local_offset() const {

@@ -36,7 +36,8 @@ class ClusterClock {
 
   explicit ClusterClock(Runtime& runtime) : runtime_(runtime) {}
 
-  bool has_samples() const { return median_offset_.has_value(); }
+  // Whether the median is unknown, or a clock has contradicted it and it may be outdated.
+  bool needs_samples() const;
   bool is_local_clock_wrong() const;
   // Before the first samples, these return the local wall time.
   WallTime get_time() const { return convert_time(runtime_.get_time()); }
@@ -45,6 +46,9 @@ class ClusterClock {
   }
   // Ignores fewer than kMinSampleCount samples.
   void add_samples(const ClockSamples& samples);
+  // For the `time` of a monitor, in reply to a request from `send_time`. An idle process so learns
+  // that the other clocks were corrected.
+  void compare_time(WallTime time, TimePoint send_time);
 
  private:
   Duration get_offset() const { return median_offset_ ? *median_offset_ : get_local_offset(); }
@@ -52,6 +56,8 @@ class ClusterClock {
 
   Runtime& runtime_;
   std::optional<Duration> median_offset_;  // From the monotonic clock.
+  TimePoint sample_time_;
+  bool is_contradicted_ = false;  // By a monitor, since sample_time_.
 };
 
 }  // namespace dodeca

@@ -13,7 +13,7 @@ ClusterConnection::ClusterConnection(Runtime& runtime, ConnectionOptions options
       map_history_(runtime),
       subscription_(runtime, rpc_client_, map_history_, std::move(options.monitor_addresses),
                     std::move(options.read_added_monitors), options.accepts_retired_versions),
-      majority_probe_(runtime, rpc_client_, map_history_, subscription_),
+      majority_probe_(runtime, rpc_client_, map_history_, subscription_, clock_),
       leader_client_(runtime, rpc_client_, map_history_, subscription_),
       write_flow_control_(std::make_shared<WriteFlowControl>(runtime, rpc_client_)) {
   if (!options.defers_subscription) start_subscription();

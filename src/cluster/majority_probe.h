@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/attempt_query.h"
+#include "cluster/cluster_clock.h"
 #include "cluster/map_subscription.h"
 
 namespace dodeca {
@@ -14,11 +15,12 @@ class MajorityProbe {
  public:
   // `rpc_client` must be destroyed together with the probe.
   MajorityProbe(Runtime& runtime, RpcClient& rpc_client, MapHistory& history,
-                MapSubscription& subscription)
+                MapSubscription& subscription, ClusterClock& clock)
       : runtime_(runtime),
         rpc_client_(rpc_client),
         history_(history),
-        subscription_(subscription) {}
+        subscription_(subscription),
+        clock_(clock) {}
 
   Task<Status> wait_for_majority(TimePoint deadline, std::optional<KeyHash> announcement);
   // Adds `query` to the next probes, but starts none. A quorum has answered it once wait_for_quorum
@@ -60,6 +62,7 @@ class MajorityProbe {
   RpcClient& rpc_client_;
   MapHistory& history_;
   MapSubscription& subscription_;
+  ClusterClock& clock_;
   std::map<MonitorId, VoterState> voters_;
   std::uint64_t last_sequence_number_ = 0;
   std::uint64_t confirmed_sequence_number_ = 0;

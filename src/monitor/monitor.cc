@@ -226,7 +226,8 @@ class MonitorServer {
         .is_history_accepted = context_.is_history_accepted,
         .later_attempts = std::move(later_attempts),
         .uptime = context_.get_time() - monotonic_start_time_,
-        .feed_end = witness_service_.get_feed_end()};
+        .feed_end = witness_service_.get_feed_end(),
+        .wall_time = context_.runtime.get_wall_time()};
   }
 
   const MonitorOptions& options_;

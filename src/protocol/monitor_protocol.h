@@ -56,6 +56,7 @@ struct ProbeResponse {
   std::vector<RequestAttempt> later_attempts;
   std::optional<Duration> uptime;  // By the monotonic clock.
   FeedCursor feed_end;             // After the announcements of the request.
+  std::optional<WallTime> wall_time;
 };
 
 // Served by every monitor from memory: the majority probe, and the discovery of the leader.

@@ -1,6 +1,7 @@
 #include "node/background/tail_collector.h"
 
 #include "cluster/anchor_check.h"
+#include "cluster/clock_round.h"
 #include "cluster/setting_timer.h"
 #include "common/log.h"
 #include "common/rare_path.h"
@@ -83,9 +84,14 @@ Task<> TailCollector::collect_key(VersionSummary summary) {
   const std::optional<TailId> tail = parse_tail_key(key);
   if (!tail) co_return;
   if (!tail->index) {
-    const Duration age = std::chrono::abs(runtime.get_wall_time() - summary.modification_time);
-    // The deletion fails at worst the write of the head, so this may trust the clocks.
-    if (age < parse_settings(node_.connection.get_map()->header).max_write_duration) co_return;
+    const auto is_expired = [&](WallTime now) {
+      return std::chrono::abs(now - summary.modification_time) >=
+             parse_settings(node_.connection.get_map()->header).max_write_duration;
+    };
+    // The deletion fails at worst the write of the head, so this may trust the median clock.
+    if (!is_expired(runtime.get_wall_time())) co_return;
+    const Result<WallTime> now = co_await read_cluster_time(node_.connection, key);
+    if (!now || !is_expired(*now)) co_return;
     count_rare_path("owner deletes an expired pin");
   } else if (co_await check_anchor_released(node_.connection, *tail)) {
     count_rare_path("owner deletes a released tail");

@@ -71,6 +71,17 @@ TEST_P(ClusterClockTest, GatewayWhoseClocksHaveStoppedUsesTheTimeOfItsStage) {
   expect_present_dates();
 }
 
+TEST_P(ClusterClockTest, IdleGatewayLearnsThatAllOtherClocksWereCorrected) {
+  ASSERT_TRUE(cluster_.simulator.run_task(*gateway_.process,
+                                          write_version(gateway_, cluster_.make_key("other"), {})));
+  machine_.process->shift_wall_clock(-GetParam());
+  for (Machine* machine : cluster_.list_machines()) {
+    if (machine != &gateway_) machine->process->shift_wall_clock(-GetParam());
+  }
+  cluster_.simulator.run_for(1s);
+  expect_present_dates();
+}
+
 TEST_P(ClusterClockTest, DefaultRetentionCountsFromTheTimeOfTheOwners) {
   VersionClient& versions = machine_.process->adopt_object(
       std::make_unique<VersionClient>(*machine_.connection, *machine_.client));
