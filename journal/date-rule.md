@@ -77,3 +77,27 @@ Amazon's user guide (object metadata, read as quoted by three other projects) da
 initiation, an upload of an hour would appear an hour in the past: a sync by dates misses it, and a condition with the client's own time gets a false 304, which is L36 again. The
 rule "not before the predecessor" would also override it often. We found reports of surprise at S3's behavior, and one program, lakeFS (issue 8303), that
 needs to know the date; the fix proposed there reads it from the object, which works with either.
+
+### The sync that the completion's date breaks (L115)
+
+A model-run tester showed the opposite loss. A file is replaced by one of the same size during its multipart upload, so the object is newer than the file, and `aws s3 sync` never uploads it.
+We compared both dates again, by reading. Here an upload is created at t0 and completed at t1, which can be days later:
+
+| Use of the date | With t1 | With t0 |
+|---|---|---|
+| Sync from a file that changes between t0 and t1 | Missed | Right |
+| Sync to another bucket that ran between t0 and t1 | Right | Missed for good: the stale copy is newer |
+| Default retention of N days | Right | It has ended at the completion of an upload that took N days |
+| `NoncurrentDays` N | Right | Such a completion lets the next pass remove the version that it has just replaced |
+| `bucket restore --to` a time between t0 and t1 | Right | It restores a version that did not exist then |
+
+t0 trades one missed sync for another, and brings back the losses of [L116](bug-L116-one-clock-dates-objects.md). A second hidden date could repair the last three rows, but not the second. So the completion stays.
+The source of the missed file still exists, and a client that stores the file's time, as rclone does, is right with both.
+
+## Two versions of one second (L104)
+
+`If-Unmodified-Since` with a version's own date passes although an earlier version has the same second. No fix is possible with a bounded error of the dates. A key can have any number of versions in N seconds,
+and only N dates, so two versions share one. Their clients then send the same bytes, and need opposite answers. A 412 for both would refuse the client of the present version until the key's next write,
+where S3 lets both pass. One write per second and key would separate them, but would limit every key to that rate. The limit stays, and `If-Match` has none.
+
+The other case of L104, a false 304 after the collection of a tombstone, needed a clock that was ahead. The [owners' clock](cluster-time.md) ends it.

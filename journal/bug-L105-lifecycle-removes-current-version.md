@@ -1,0 +1,15 @@
+# L105: lifecycle removed a version that had become the latest again
+
+**Found by** two model-run testers, independently, without a fault.
+
+**How it showed.** A client removed a delete marker or the latest version while a `NoncurrentDays` pass ran. HEAD got 200, and the pass then removed that version and all others.
+
+**Cause.** The pass listed a key's history once, and then removed 50 versions per second. No condition covered the successors.
+
+**Fix.** After its stage, each removal by a rule settles and reads the successors that the rule needs. A client's removal finishes or voids the staged expiries of its name in its own ballot.
+See [expiry-order.md](expiry-order.md). Before `dodeca cluster upgrade`, only the first half works, which leaves the duration of one ballot, or of a node's stall.
+
+**Tests.** `ExpiryRaceTest.VersionThatIsTheLatestAgainStays`, `VersionThatIsAmongTheKeptOnesAgainStays` and `ExpiryScheduleTest.PassKeepsTheVersionsThatARemovalHasMadeTheLatestSinceItsListing`.
+
+**Cost.** One read round in each client's removal of a version. An expiry settles and reads up to `NewerNoncurrentVersions` + 1 successors, one after the other, with the highest count of the bucket's rules.
+A pass that finds a successor missing leaves the name, and is repeated after an hour.

@@ -1,0 +1,17 @@
+# L117: a deleted lifecycle rule still deleted objects
+
+**Found by** a model-run tester, who paused or killed a node during a pass.
+
+**How it showed.** DeleteBucketLifecycle succeeded, and a GET showed an object. It vanished when the node resumed, or after a crash, when a later tag change finished the pending deletion.
+
+**Cause.** The node checked the rule against its own map before its proposal. A change of the rules was ordered with nothing.
+
+**Fix.** A deletion confirms the rules with the leader after its stage. A change of the rules finishes or voids the staged expiries of all groups before it succeeds. That includes the aborts of uploads.
+See [expiry-order.md](expiry-order.md). It needs feature version 5.
+
+**Tests.** `ExpiryRaceTest.ObjectStaysAfterTheDeletionOfItsRule`, and the same for a version and an upload.
+
+**Cost.** One call to the leader for each deletion, which the deletions of a node share, and two more durable rounds for each abort. A change of the rules sends 8 requests for each group, 64 groups at a time.
+It gets 503 while a group has fewer than 8 owners, although the rules have then changed.
+
+**Remains.** If full owners refuse the ballot of an abort, the node confirms the rules and closes the upload without one. A stall between those two steps still aborts one upload late.
