@@ -17,9 +17,12 @@ Task<Result<WallTime>> run_clock_round(ClusterConnection& connection, const Grou
     samples.add_time(slot, response.time);
     return ReplyOutcome::kAccepted;
   };
-  DODECA_CO_RETURN_IF_ERROR(co_await run_owner_round(
-      connection, route, {.quorum_size = ClusterClock::kMinSampleCount, .retry_deadline = deadline},
-      send, handle));
+  // As in the write that follows, no stalled owner adds a delay.
+  const RoundOptions options{
+      .quorum_size = ClusterClock::kMinSampleCount,
+      .initial_slots = get_responsive_slots(connection, route, kUnreachableDuration),
+      .retry_deadline = deadline};
+  DODECA_CO_RETURN_IF_ERROR(co_await run_owner_round(connection, route, options, send, handle));
   connection.get_clock().add_samples(samples);
   co_return samples.get_medians().first;
 }

@@ -21,6 +21,8 @@ void FakeNode::register_handlers(RpcServer& server, TaskScope& scope) {
 template <class Request>
 Task<Result<typename Request::Response>> FakeNode::serve_request(Request request) {
   ++request_counts[Request::kMethod];
+  // It waits for no disk and no queue.
+  if (std::same_as<Request, GetWallTimeRequest>) co_return handle_request(request);
   if (delay > 0s) co_await process->sleep_for(delay);
   if (error) co_return Failure(*error);
   co_return handle_request(request);
@@ -32,8 +34,13 @@ void FakeNode::start_process() {
   RpcServer& server =
       process->adopt_object(RpcServer::create(*process, kFakeCredentials, info.address).value());
   register_handlers<GetMapRequest, PutBlocksRequest, PutWriteRequest, GetTagRequest, ReadRequest,
-                    GetBlocksRequest, LocateRequest, AuditRequest, ListRequest>(
+                    GetBlocksRequest, LocateRequest, AuditRequest, ListRequest, GetWallTimeRequest>(
       server, process->create_object<TaskScope>());
+}
+
+Result<GetWallTimeRequest::Response> FakeNode::handle_request(
+    const GetWallTimeRequest& /*request*/) {
+  return GetWallTimeRequest::Response{process->get_wall_time()};
 }
 
 const WriteRecord* FakeNode::find_highest_version(const ObjectKey& key) const {

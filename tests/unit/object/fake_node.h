@@ -3,6 +3,7 @@
 #include "protocol/list_protocol.h"
 #include "protocol/monitor_protocol.h"
 #include "protocol/node_protocol.h"
+#include "protocol/time_protocol.h"
 #include "rpc/rpc.h"
 #include "support/simulator.h"
 
@@ -30,8 +31,8 @@ class FakeNode {
   std::map<BlobId, std::map<RowIndex, Block>> blobs;
 
   bool is_synced = true;
-  Duration delay{};                  // Of every request.
-  std::optional<Error> error;        // Returned for every request.
+  Duration delay{};                  // Of every request but a read of the clock.
+  std::optional<Error> error;        // Returned for the same requests.
   std::optional<Error> write_error;  // Returned for every PutWriteRequest.
   // Each runs after the delay and before the fence.
   std::function<void(const PutWriteRequest&)> before_put_write;
@@ -59,6 +60,7 @@ class FakeNode {
   Result<LocateResponse> handle_request(const LocateRequest& request);
   Result<AuditResponse> handle_request(const AuditRequest& request);
   Result<ListResponse> handle_request(const ListRequest& request);
+  Result<GetWallTimeRequest::Response> handle_request(const GetWallTimeRequest& request);
 
   Simulator& simulator_;
   const ClusterMap& map_;

@@ -65,8 +65,9 @@ TEST_F(RunReadTest, RangeMovesItsOwnBlocksAndPrefetchesEachRunOnce) {
   EXPECT_THAT(prefetches_, testing::ElementsAre(std::tuple(1, 0, 1)));
   // A prefetch that precedes the batches of its run returns one block.
   EXPECT_THAT(read_range(13 * kMebibyte + 5, 4 * kMebibyte), testing::AnyOf(65, 66, 67));
-  EXPECT_THAT(prefetches_, testing::ElementsAre(std::tuple(6, 16, 16), std::tuple(7, 0, 32),
-                                                std::tuple(0, 32, 17)));
+  // The requests go to different nodes, so the network decides their order.
+  EXPECT_THAT(prefetches_, testing::UnorderedElementsAre(
+                               std::tuple(6, 16, 16), std::tuple(7, 0, 32), std::tuple(0, 32, 17)));
 }
 
 TEST_F(RunReadTest, AbandonedDownloadPrefetchesOnlyItsFirstBytes) {
