@@ -6,6 +6,8 @@
 
 **Fix.** From feature version 5, a node without slots that registers in a rack with a granted rack lease gets a copy of it, for a whole term (`inherit_rack_lease`). Admission, moves, the rebuild timers, `extend` and `release` then need no rule of their own.
 
+A second tester found that a roll never released such a copy of its own lease, which held the rack's monitor and so the next wave. A wave now extends and releases the nodes that have joined its racks (`test_roll_releases_a_node_that_joins_its_rack`).
+
 **Rejected.** Counting every unleased node of such a rack as unavailable. After a roll has released a rack except for one failed machine, the whole rack would block the next waves.
 
 **Test.** `MaintenanceTest.NodeThatJoinsALeasedRackSharesItsLease`. The tester's script passes.

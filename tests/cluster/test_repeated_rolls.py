@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from harness.cluster import wait_until
+from harness.cluster import run_dodeca, wait_until
 from support.background_command import (
     make_gate_command,
     make_local_command,
@@ -13,6 +13,7 @@ from support.background_command import (
     read_names,
     start_command,
 )
+from support.daemon import run_daemon
 from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ObservedCluster
 from support.restarts import move_node
 
@@ -106,6 +107,25 @@ def test_roll_extends_the_lease_of_its_command_after_a_failed_call(
         wait_until(lambda: count_extensions() > initial_count, "the lease is extended")
         gate_path.touch()
         assert roll.process.wait(60) != 0
+
+
+def test_roll_releases_a_node_that_joins_its_rack(cluster: ObservedCluster) -> None:
+    log_path, gate_path = cluster.directory / "executed", cluster.directory / "gate"
+    command = f"--exec={make_log_command(log_path)}; {make_gate_command(gate_path)}"
+    directory = cluster.directory / "r07n02"
+    directory.mkdir()
+    flags = (f"--cluster-file={cluster.directory}/cluster.toml", f"--data-directory={directory}")
+    run_dodeca("node", "format", *flags)
+    address = f"{cluster.get_process(NODE)['host']}1:7100"
+    flags_of_run = (*flags, "--name=r07n02", "--rack=r07", f"--listen={address}", "--capacity=1GiB")
+    arguments = ("maintenance", "roll", "--rack=r07", "--no-restart", command)
+    with start_command(cluster, *arguments) as roll:
+        wait_until(log_path.exists, "the command runs")
+        with run_daemon(cluster.directory / "r07n02.log", "node", "run", *flags_of_run):
+            wait_until(lambda: "r07n02" in cluster.list_leased_nodes(), "it shares the lease")
+            gate_path.touch()
+            roll.wait_for_report()
+            assert not cluster.list_leased_nodes()
 
 
 def test_shell_variable_is_no_placeholder(cluster: ObservedCluster) -> None:

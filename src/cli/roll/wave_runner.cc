@@ -2,6 +2,7 @@
 
 #include "common/rate_meter.h"
 #include "common/units.h"
+#include "map/id_ranges.h"
 
 namespace dodeca {
 namespace {
@@ -63,6 +64,17 @@ class WaveRunner {
   bool shares_machine(const WaveNode& left, const WaveNode& right) const {
     return &left != &right && !options_.is_process_only() &&
            left.progress.info.address.host == right.progress.info.address.host;
+  }
+
+  // A node that has joined a rack of the wave has a copy of the rack's lease.
+  NodeSet add_joined_nodes(NodeSet ids) const {
+    const MapPointer map = operation_.get_client().get_connection().get_map();
+    const std::set<std::string> racks = get_leased_scope(*map, ids_).racks;
+    for (const NodeId id : get_node_ids(*map)) {
+      if (to_integer(id) >= initial_node_count_ && racks.contains(map->get_node(id).rack))
+        ids.insert(id);
+    }
+    return ids;
   }
 
   Status update_progress() {
@@ -129,7 +141,7 @@ class WaveRunner {
       DODECA_RETURN_IF_ERROR(update_progress());
       for (auto& [id, node] : nodes_) advance_node(node);
       DODECA_RETURN_IF_ERROR(release_refilling_nodes());
-      DODECA_RETURN_IF_ERROR(context_.extend_leases(ids_));
+      DODECA_RETURN_IF_ERROR(context_.extend_leases(add_joined_nodes(ids_)));
       duration = operation_.get_wait_duration();
       const std::string missing = describe_missing(step);
       if (missing.empty()) break;
@@ -149,7 +161,7 @@ class WaveRunner {
     while (!select_nodes(Step::kCommand, Step::kCommand).empty() &&
            context_.check_interrupts_during_work()) {
       std::ignore = poll_commands();
-      std::ignore = context_.extend_leases(ids_);
+      std::ignore = context_.extend_leases(add_joined_nodes(ids_));
       operation_.sleep_for(kRollPollInterval);
     }
   }
@@ -290,7 +302,7 @@ class WaveRunner {
   Status release_leases() {
     NodeSet ids = select_nodes(Step::kRefill, Step::kDone);
     exclude_failed_machines(ids);
-    return context_.release_leases(ids);
+    return context_.release_leases(add_joined_nodes(std::move(ids)));
   }
 
   Status finish_nodes() {
@@ -340,6 +352,8 @@ class WaveRunner {
   const RollOptions& options_;
   const NodeSet& ids_;
   const bool runs_commands_;
+  const std::size_t initial_node_count_ =
+      operation_.get_client().get_connection().get_map()->nodes.size();
   std::map<NodeId, WaveNode> nodes_;
   TimePoint deadline_;
 };

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "record/upload_tombstone.h"
+
 namespace dodeca {
 namespace {
 
@@ -144,7 +146,12 @@ Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key, Requester*
   const Status status = co_await client.decide_abort(upload_key, requester);
   if (!has_error_code(status, ErrorCode::kNoSpace)) co_return status;
   // Full owners refuse the ballots of completions too, and they need the space of the parts.
-  co_return co_await close_open_upload(client, std::move(upload_key), requester);
+  const Status closing = co_await close_open_upload(client, upload_key, requester);
+  if (!has_error_code(closing, ErrorCode::kNotFound)) co_return closing;
+  // Some owners may have stored the proposal, which another request has then finished.
+  const auto version = co_await client.get_highest_version(upload_key);
+  DODECA_CO_RETURN_IF_ERROR(version);
+  co_return *version&& is_abort({.version = **version}) ? Status{} : closing;
 }
 
 }  // namespace dodeca

@@ -2,6 +2,7 @@
 #include "object/multipart/multipart.h"
 #include "record/acceptance.h"
 #include "record/register_key.h"
+#include "record/upload_tombstone.h"
 
 namespace dodeca {
 namespace {
@@ -24,6 +25,25 @@ TEST(AbortTest, SucceedsIfFullOwnersRefuseToEndABallot) {
   EXPECT_THAT(cluster.run_task(abort_upload(client, upload_key)), Succeeds());
   EXPECT_GT(refusal_count, 0);
   EXPECT_THAT(cluster.run_task(client.get_record(upload_key)), HasErrorCode(ErrorCode::kNotFound));
+}
+
+TEST(AbortTest, SucceedsIfAnotherRequestFinishesTheProposalThatFullOwnersHaveRefused) {
+  FakeCluster cluster;
+  ObjectClient& client = *cluster.client;
+  const ObjectKey upload_key =
+      make_upload_key(kKey, cluster.run_task(client.create_upload(kKey, {})).value());
+  WriteRecord tombstone =
+      make_upload_tombstone(cluster.run_task(client.get_record(upload_key)).value(), {1, 1}, 1);
+  mark_as_abort(tombstone);
+  for (FakeNode& node : cluster.nodes) {
+    node.before_put_write = [&](const PutWriteRequest& request) {
+      node.write_error.reset();
+      if (request.record.key.kind != KeyKind::kAcceptance) return;
+      node.write_error = Error{ErrorCode::kNoSpace, "the node is full"};
+      for (FakeNode& owner : cluster.nodes) owner.merge_record(tombstone);
+    };
+  }
+  EXPECT_THAT(cluster.run_task(abort_upload(client, upload_key)), Succeeds());
 }
 
 // The second ballot may have adopted a proposal that the first one has missed.
