@@ -12,6 +12,9 @@
 **Rejected by reasoning.** Going on after a failed send is not enough, because the reset has then destroyed the unsent requests. Sending the responses when the connection is idle
 leaves some unread at the close, since ffmpeg drains only 1 KiB per upload. Sending none at all to a `Lavf` client would hang an HTTP proxy, which waits for each; so only pipelining proves that nobody reads.
 
+**A wrong first version.** It ended the output as soon as the drain began. A model-run test of the fix showed that ffmpeg then finished its stream on the other gateway, and the old backlog
+replaced the last playlist in 2 of 3 runs. The output now ends only after 100 ms without input, so a client that never pauses is served until `drain_timeout`. That test also showed that the DASH muxer does not reconnect, as in 0.4.0.
+
 **Tests.** `UnreadResponseTest`, `HttpTest.StopWaitsForASlowDownload` and `test_ffmpeg_publishes_a_stream_on_one_connection`. `StopServesTheRequestThatAnEarlierHeaderHasInvited` asserted the close after 60 s,
 and now asserts the ordinary deadline. The tester's scripts store all segments in 5 of 5 runs with and without the proxy and across two restarts, and cut 0 of 6 downloads.
 

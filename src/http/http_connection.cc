@@ -130,7 +130,11 @@ Task<std::optional<HttpResult<HttpRequest>>> HttpConnection::read_request() {
   // The first read reopens the TCP window, and further bytes then hide the wait in the socket.
   if (request_count_ == 0) last_input_time_ -= stream_->get_input_age();
   max_input_gap_ = {};
-  if (!parser_.has_input() && !co_await receive_input(runtime_.get_time() + kIdleTimeout)) {
+  if (withholds_responses_ && !parser_.has_input()) co_await wait_for_pipelined_input();
+  const bool has_input =
+      parser_.has_input() || co_await receive_input(runtime_.get_time() + kIdleTimeout);
+  is_pipeline_empty_ = false;
+  if (!has_input) {
     co_await send_close_message();
     co_return std::nullopt;
   }
@@ -221,8 +225,6 @@ Task<bool> HttpConnection::finish_unawaited_request(const HttpRequest& request,
       !co_await send_response(std::move(response), true) || !is_keep_alive_) {
     withholds_responses_ = true;
   }
-  // The client notices this only after a further request, which must be served too.
-  if (!is_keep_alive_) stream_->close_output();
   co_await runtime_.yield_to_event_loop();
   is_processing_request_ = false;
   co_return true;
@@ -230,7 +232,14 @@ Task<bool> HttpConnection::finish_unawaited_request(const HttpRequest& request,
 
 void HttpConnection::disable_keep_alive() {
   is_keep_alive_ = false;
-  if (withholds_responses_) stream_->close_output();
+  if (is_pipeline_empty_) stream_->close_output();
+}
+
+// The end of the output makes the client reconnect. Requests that are still queued here could then
+// replace its later writes. It notices the end only after a further request, which is served too.
+Task<> HttpConnection::wait_for_pipelined_input() {
+  is_pipeline_empty_ = !co_await receive_input(runtime_.get_time() + kPipeliningTimeout);
+  if (!is_keep_alive_) disable_keep_alive();
 }
 
 Task<HttpResult<Buffer>> HttpConnection::read_next() {
@@ -356,7 +365,9 @@ Task<bool> HttpConnection::discard_body() {
 Task<bool> HttpConnection::discard_received_body() {
   for (std::uint64_t size = 0; !parser_.is_body_complete();) {
     const HttpResult<Buffer> bytes = parser_.parse_body();
-    if (!bytes || (size += bytes->size()) > kMaxReceivedSize) co_return false;
+    if (!bytes) co_return false;
+    size += bytes->size();
+    if (size > kMaxReceivedSize) co_return false;
     if (bytes->empty() && !parser_.is_body_complete() &&
         !co_await receive_input(runtime_.get_time()))
       co_return false;

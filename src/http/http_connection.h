@@ -25,7 +25,8 @@ class HttpConnection : private HttpExchange {
   // Call before the destruction. Waits for a slow client to receive the end of its last response.
   Task<> wait_until_sent();
   // Makes the response that has not started yet the last one. It may belong to a later request.
-  // A client that gets no responses gets the end of the output instead.
+  // A client that gets no responses gets the end of the output instead, once none of its
+  // requests is queued.
   void disable_keep_alive();
   // False while the connection only waits for its client, as after a rejected request.
   bool is_processing_request() const { return is_processing_request_; }
@@ -55,6 +56,7 @@ class HttpConnection : private HttpExchange {
   bool is_response_ignored(const HttpRequest& request) const;
   // Like the end of serve_request, for a response that the client may never read.
   Task<bool> finish_unawaited_request(const HttpRequest& request, HttpResponse response);
+  Task<> wait_for_pipelined_input();
   Task<bool> discard_body();
   // Like discard_body, but it waits for no input.
   Task<bool> discard_received_body();
@@ -69,6 +71,7 @@ class HttpConnection : private HttpExchange {
   bool has_announced_keep_alive_ = false;  // In the header of the last response.
   // No response may follow, because the client reads none. Its requests are still served.
   bool withholds_responses_ = false;
+  bool is_pipeline_empty_ = false;  // Such a client has been silent for kPipeliningTimeout.
   bool is_stream_broken_ = false;
   bool is_continue_pending_ = false;
   bool is_processing_request_ = false;

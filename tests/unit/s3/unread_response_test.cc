@@ -60,6 +60,19 @@ TEST_F(UnreadResponseTest, DrainEndsTheOutputAndServesTheRequestsThatFollow) {
   expect_uploads(4);
 }
 
+// After its reconnection, the client would write beside its queued requests.
+TEST_F(UnreadResponseTest, DrainKeepsTheOutputOpenWhileRequestsArrive) {
+  TestConnection connection = open_connection();
+  ASSERT_TRUE(connection.send_bytes(format_upload(0) + format_upload(1)));
+  for (int index = 2; index < 10; ++index) {
+    ASSERT_FALSE(connection.wait_for_close(50ms)) << index;
+    server_.disable_keep_alive();
+    ASSERT_TRUE(connection.send_bytes(format_upload(index)));
+  }
+  EXPECT_TRUE(connection.wait_for_close());
+  expect_uploads(10);
+}
+
 TEST_F(UnreadResponseTest, ErrorWithinTheBodyFailsAFurtherSend) {
   for (const char* header : {"keep-alive", "close"}) {
     const std::string bytes =
