@@ -17,6 +17,7 @@ pytest.register_assert_rewrite("support")
 
 from harness.cluster import run_dodeca  # noqa: E402
 from support import firewall as firewall_module  # noqa: E402
+from support.known_bugs import KnownBugError  # noqa: E402
 from support.observed_cluster import ClusterFactory, ObservedCluster  # noqa: E402
 
 KEEPS_DATA = bool(os.environ.get("DODECA_TEST_KEEP_DATA"))
@@ -73,6 +74,8 @@ def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> Optional[bool]:
     if result.returncode != 0:
         pytest.fail(result.stdout, pytrace=False)
     print(result.stdout)
+    if " xfailed" in result.stdout.splitlines()[-1]:
+        raise KnownBugError("the test has failed as expected in its namespace")
     return True
 
 
