@@ -9,6 +9,7 @@
 **Left.** This compares dates, so the 250 ms grow by the difference between the two gateways' cluster times. An exact order would need a queue per upload on the owners, which every part would have to enter.
 An abort that has already proposed, or that full owners force to skip its ballot, does not check.
 
-**Test.** `DelayedClosingTest`.
+**Test.** `DelayedClosingTest`. The **open** rest has the expected failure `test_delayed_abort_keeps_a_later_part_despite_clock_skew`, in which one gateway and 6 of 12 nodes are 5 s behind.
+A wrong clock of only one gateway, 5 s either way, dropped no part in 16 trials, because its cluster time is the owners' median.
 
 **Cost.** One more listing of the parts for a completion or abort that is over 250 ms old.
