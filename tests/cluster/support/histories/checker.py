@@ -67,6 +67,13 @@ def _could_undo(earlier: Operation, later: Operation) -> bool:
     )
 
 
+def _undoes_write(state: State, successor: State, later: Operation) -> bool:
+    """A write to a numbered version concerns only that version, and any other the latest."""
+    if later.version_id in (None, NULL_VERSION_ID):
+        return successor[-1:] != state[-1:]
+    return any(version.id == later.version_id and version not in successor for version in state)
+
+
 def _collect_dates(history: Sequence[Operation]) -> dict[str, set[int]]:
     """Returns the dates that were read for each metadata value. A restore adds further ones."""
     restore_times = [each.start_time for each in history if each.kind == "restore"]
@@ -106,12 +113,12 @@ def find_violation(
     )
     required = [i for i, each in enumerate(operations) if each.outcome is not Outcome.UNKNOWN]
     required.sort(key=lambda index: operations[index].end_time)
-    later_masks = [
-        sum(
-            1 << index
+    later_indexes = [
+        [
+            index
             for index, later in enumerate(operations)
             if _could_undo(earlier, later) and not is_exempt(earlier, later)
-        )
+        ]
         for earlier in operations
     ]
     stack: list[tuple[int, State, int]] = [(0, (), 0)]
@@ -134,11 +141,11 @@ def find_violation(
                 break
             if mask >> index & 1:
                 continue
-            is_late = mask & later_masks[index]
+            ordered_writes = [operations[i] for i in later_indexes[index] if mask >> i & 1]
             successors += [
                 (mask | 1 << index, successor)
                 for successor in model.list_successors(state, operation)
-                if not is_late or successor[-1:] == state[-1:]
+                if not any(_undoes_write(state, successor, later) for later in ordered_writes)
             ]
         # A failed write is tried last, because most have no effect.
         successors.sort(key=lambda successor: successor[0] >> required[position] & 1)
