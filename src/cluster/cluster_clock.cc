@@ -17,7 +17,7 @@ std::pair<WallTime, WallTime> ClockSamples::get_medians() const {
 // The age limits what a monitor with a wrong clock costs.
 bool ClusterClock::needs_samples() const {
   return !median_offset_ || is_local_clock_wrong() ||
-         (is_contradicted_ && runtime_.get_time() - sample_time_ >= 1s);
+         (is_contradicted_ && (!sample_time_ || runtime_.get_time() - *sample_time_ >= 1s));
 }
 
 bool ClusterClock::is_local_clock_wrong() const {
@@ -37,8 +37,11 @@ void ClusterClock::add_samples(const ClockSamples& samples) {
   is_contradicted_ = false;
 }
 
-void ClusterClock::compare_time(WallTime time, TimePoint send_time) {
+void ClusterClock::compare_time(MonitorId monitor, WallTime time, TimePoint send_time) {
   is_contradicted_ |= time < convert_time(send_time) - kTolerance || time > get_time() + kTolerance;
+  if (median_offset_ || is_contradicted_) return;
+  if (!first_monitor_) first_monitor_ = monitor;
+  if (first_monitor_ != monitor) median_offset_ = get_local_offset();
 }
 
 Duration ClusterClock::get_local_offset() const {

@@ -46,9 +46,9 @@ class ClusterClock {
   }
   // Ignores fewer than kMinSampleCount samples.
   void add_samples(const ClockSamples& samples);
-  // For the `time` of a monitor, in reply to a request from `send_time`. An idle process so learns
-  // that the other clocks were corrected.
-  void compare_time(WallTime time, TimePoint send_time);
+  // For the `time` of `monitor`, in reply to a request from `send_time`. An idle process so learns
+  // that the other clocks were corrected. Two monitors that agree replace the first samples.
+  void compare_time(MonitorId monitor, WallTime time, TimePoint send_time);
 
  private:
   Duration get_offset() const { return median_offset_ ? *median_offset_ : get_local_offset(); }
@@ -56,8 +56,9 @@ class ClusterClock {
 
   Runtime& runtime_;
   std::optional<Duration> median_offset_;  // From the monotonic clock.
-  TimePoint sample_time_;
+  std::optional<TimePoint> sample_time_;
   bool is_contradicted_ = false;  // By a monitor, since sample_time_.
+  std::optional<MonitorId> first_monitor_;
 };
 
 }  // namespace dodeca

@@ -151,7 +151,7 @@ void MajorityProbe::handle_reply(MonitorId id, std::uint64_t sequence_number, Ti
                          [this] { send_probes(); });
     return;
   }
-  if (reply->wall_time) clock_.compare_time(*reply->wall_time, send_time);
+  if (reply->wall_time) clock_.compare_time(id, *reply->wall_time, send_time);
   for (const RequestAttempt& record : reply->later_attempts) {
     for (AttemptQuery& query : queries_) query.add_record(record, send_time);
   }

@@ -196,19 +196,29 @@ Task<Status> ExpiryPass::check_successors(ObjectKey key, const std::vector<ListE
   DODECA_CO_RETURN_IF_ERROR(co_await confirm_rules());
   // No rule tells more successors apart. A new version only adds to them.
   std::size_t count = 1;
-  for (const LifecycleRule& rule : scope_.lifecycle.rules)
-    count = std::max<std::size_t>(count, rule.kept_noncurrent_count.value_or(0) + 1);
-  for (const ListEntry& entry : std::span(history).first(index).last(std::min(count, index))) {
-    const ObjectKey successor = make_entry_key(key, entry);
-    DODECA_CO_RETURN_IF_ERROR(
-        co_await settle_key(context_, successor, [](const WriteRecord&) { return true; }));
-    const Result<WriteRecord> record = co_await objects_->get_record(successor);
-    if (record && get_history_id(*record->version) == entry.history_id) continue;
-    if (!has_error_code(record, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(record);
-    co_return make_error(ErrorCode::kAlreadyExists, "a client has removed a version of key={:?}",
-                         key.name);
+  for (const LifecycleRule& rule : scope_.lifecycle.rules) {
+    if (rule.is_enabled && key.name.starts_with(rule.filter.prefix.value_or("")))
+      count = std::max<std::size_t>(count, rule.kept_noncurrent_count.value_or(0) + 1);
   }
-  co_return Status{};
+  Status status;
+  TaskScope checks;
+  for (const ListEntry& entry : std::span(history).first(index).last(std::min(count, index)))
+    checks.spawn(check_successor(make_entry_key(key, entry), *entry.history_id, status));
+  co_await checks.join_all();
+  co_return status;
+}
+
+Task<> ExpiryPass::check_successor(ObjectKey key, VersionId history_id, Status& status) {
+  const Status settlement =
+      co_await settle_key(context_, key, [](const WriteRecord&) { return true; });
+  const Result<WriteRecord> record =
+      settlement ? co_await objects_->get_record(key) : Failure(settlement.error());
+  if (!record && !has_error_code(record, ErrorCode::kNotFound)) {
+    status = Failure(record.error());
+  } else if (!record || get_history_id(*record->version) != history_id) {
+    status = make_error(ErrorCode::kAlreadyExists, "a client has removed a version of key={:?}",
+                        key.name);
+  }
 }
 
 Task<Result<std::vector<ListEntry>>> ExpiryPass::list_history(ObjectKey key) {

@@ -53,6 +53,8 @@ class ExpiryPass {
   // that one, and no earlier ballot can remove them.
   Task<Status> check_successors(ObjectKey key, const std::vector<ListEntry>& history,
                                 std::size_t index);
+  // Changes `status` only after a failure.
+  Task<> check_successor(ObjectKey key, VersionId history_id, Status& status);
   Task<Result<std::vector<ListEntry>>> list_history(ObjectKey key);
   // `versions` begin with the latest, and must outlive the result.
   ExpirationFinder make_version_finder(std::string_view name,

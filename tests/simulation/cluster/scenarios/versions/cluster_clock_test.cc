@@ -54,7 +54,8 @@ TEST_P(ClusterClockTest, StepOfAGatewayClockChangesNoDate) {
   }
 }
 
-TEST_P(ClusterClockTest, GatewayAndFourOwnersChangeNoDate) {
+TEST_P(ClusterClockTest, GatewayAMonitorAndFourOwnersChangeNoDate) {
+  cluster_.get_monitors()[0]->process->shift_wall_clock(GetParam());
   gateway_.process->shift_wall_clock(GetParam());
   for (int slot = 0; slot < 4; ++slot)
     cluster_.list_owners(key_)[slot]->process->shift_wall_clock(GetParam());
