@@ -37,6 +37,11 @@ TEST_P(WitnessScenarioTest, WritesOfOtherKeysAndNewMapsLeaveTheVersionClean) {
 }
 
 TEST_P(WitnessScenarioTest, RestartOfOneMonitorLeavesTheVersionClean) {
+  // A feed counts only for versions that became clean after its start, and SetUp awaits only 3.
+  run_for(1s);
+  ASSERT_TRUE(run_operation(kPut, writer_));
+  run_for(1s);
+  ASSERT_TRUE(read_until_confirmed());
   cluster_.crash_machine(*monitors_[4], CrashMode::kKill);
   cluster_.start_machine(*monitors_[4]);
   run_for(3s);
