@@ -11,5 +11,7 @@ See [expiry-order.md](expiry-order.md). Before `dodeca cluster upgrade`, only th
 
 **Tests.** `ExpiryRaceTest.VersionThatIsTheLatestAgainStays`, `VersionThatIsAmongTheKeptOnesAgainStays` and `ExpiryScheduleTest.PassKeepsTheVersionsThatARemovalHasMadeTheLatestSinceItsListing`.
 
-**Cost.** One read round in each client's removal of a version. An expiry settles and reads up to `NewerNoncurrentVersions` + 1 successors, one after the other, with the highest count of the bucket's rules.
+**Cost.** One read round in each client's removal of a version. An expiry settles and reads up to `NewerNoncurrentVersions` + 1 successors, concurrently, with the highest count of the rules for its prefix.
+With `NewerNoncurrentVersions` 100, a pass over 300 versions took 32 to 43 s instead of 6.5 s on a loaded machine, whether it checked them in turn or concurrently.
+An index of the clients' staged removals would replace those reads by two listings; it is not built.
 A pass that finds a successor missing leaves the name, and is repeated after an hour.

@@ -12,6 +12,6 @@ the comparisons of dates with a request's arrival, and the schedule of lifecycle
 
 **Tests.** `ClusterClockTest` shifts a gateway before and after its first write, together with 4 owners, and unnoticed. The date checker of the random runs now takes its lower bound from the nodes' clocks.
 
-**Cost.** 10 bytes in each response to a stage, and one round for the first write of a thread and for each write of a process whose clock is wrong. The end of a retention needs 9 owners instead of 8, but its removal needs 10 anyway.
+**Cost.** 10 bytes in each response to a stage or a probe, and one round for each write of a process whose clock is wrong. The end of a retention needs 9 owners instead of 8, but its removal needs 10 anyway.
 
 **Remains.** A date that release 0.4.0 has stored too late stays, and so do its successors' dates.
