@@ -12,6 +12,16 @@
 
 **Test.** `UnreachableCommitTest.DoesNotReplaceALaterLinkedCopy`.
 
+## Clocks, restarts and partial commits
+
+| Trigger, and acknowledged writes lost | Cause | Fix | `DelayedWriteTest` |
+|---|---|---|---|
+| The key's tag is ahead of both clocks: 63 of 544 | A write committed above its proposal | [Tickets](tickets.md) | `CommitInTransitDoesNotUndoALaterPutOfAKeyWhoseTagIsAhead` |
+| Skew, and other keys evict the history: 40 of 40 | Dates decided | Lost memory refuses | `IsRefusedByOwnersThatHaveRestartedUnlessTheKeyIsOld` |
+| An owner restarts: 20 of 256 | It had forgotten the overtaking, and the repeated commit asked nobody | The repeated stage needs 7 proofs | `CommitThatAFenceRepeatsDoesNotUndoALaterConditionalWrite` |
+| A version is added and removed: 15 of 256 | Its commit erased the stalled write | A removable version erases nothing | `CommitInTransitDoesNotPassAConditionalWriteAfterARemovedVersion` |
+| The commit is on one reachable owner: 15 of 448 | The ballot reads 8 owners | The overtaking write asks all, and writes it back | `CommitOnOneReachableOwnerDoesNotUndoALaterConditionalWrite` |
+
 ## Open
 
 A conditional write or revision still takes a tag below a commit that only unreachable owners have. `UnreachableCommitTest.DoesNotReplaceALaterConditionalWrite` is the expected failure; it used to assert the loss.

@@ -10,7 +10,7 @@ Once one that arrived 250 ms later has passed it, it must not replace that versi
 **The availability checker hides it,** since it allows the refusal after 250 ms instead of 1 s. A trial allowed it below 1 s only if an unconditional write of the key had begun later.
 Seeds 141, 165, 171, 261 and 327 of 400 failed at 79a8355f, after 643 to 878 ms. So slow steps suffice, without a later unconditional write. That path is not analysed.
 
-**Not fixed.** An overtaken write could count as overwritten, as an unconditional one does, if its condition held for the version before the later write. A fix should restore the checker's 1 s.
+**Fixed later** by [tickets](tickets.md). The earlier attempt: An overtaken write could count as overwritten, as an unconditional one does, if its condition held for the version before the later write. A fix should restore the checker's 1 s.
 Unconditional writes could also wait for the earlier ordered ones, and then stage again. By reasoning, that only moves the 503 in a versioned bucket, to the waiting PUTs that pass each other.
 If those also waited for each other, one tag change could start a queue on a hot key that never drains.
 

@@ -106,6 +106,7 @@ class ShardState {
   const ShardRole role;
   const Epoch ownership_epoch;
 
+  TimePoint creation_time;
   HashHistory hash_history;
   NeighborComparison comparison;
   ShardBacklog backlog;

@@ -134,6 +134,7 @@ ShardState* ShardTable::update_role(const ClusterMap& map, GroupId group) {
   ShardState& state =
       *(states_[group] = std::make_unique<ShardState>(
             ShardId{group, assignment->slot}, assignment->role, assignment->ownership_epoch));
+  state.creation_time = connection_.get_runtime().get_time();
   return states_by_group_[to_integer(group)] = &state;
 }
 

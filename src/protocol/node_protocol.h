@@ -57,6 +57,48 @@ struct TagProposal {
   std::optional<std::uint64_t> min_unconditional_time_ms;
 };
 
+// Returns whether the owners keep a queue of the writes of `key`.
+inline bool has_queue(const ObjectKey& key) {
+  return key.kind == KeyKind::kObject || key.kind == KeyKind::kPart ||
+         key.kind == KeyKind::kVersion;
+}
+
+// The position of a request in the queue of its key. It is the tag of an unconditional write.
+struct Ticket {
+  Epoch epoch = 0;
+  std::uint64_t counter = 0;
+  WriteId id;  // Of the request's first record.
+
+  auto operator<=>(const Ticket&) const = default;
+};
+
+// What each stage and query of a write states. An owner keeps the highest ticket.
+struct QueueEntry {
+  Ticket ticket;
+  Duration request_age{};
+  bool is_ordered = false;   // Paxos chooses it.
+  bool has_own_tag = false;  // It may commit with its ticket, instead of directly after a base.
+  bool changes_only_tags = false;
+  bool selects_latest_version = false;  // It changes a version, and also enters the name's queue.
+  bool is_queued_by_ticket = false;  // From kFeatureVersion5. Otherwise arrivals order the queue.
+};
+
+// The queue of a key, as it concerns one write.
+struct QueueState {
+  // Since the latest arrival among the writes that it may undo, or all but the tag revisions.
+  Duration idle_time{};
+  Duration modification_idle_time{};
+  Duration memory_age{};  // The idle times omit the arrivals before this.
+  // Changes when the write raises its ticket or enters again. Only then can its idle times fall.
+  std::uint64_t ticket_number = 0;
+  // The running writes for which it must wait. An unconditional write waits only for ordered ones.
+  std::uint32_t predecessor_count = 0;
+  bool has_stalled_predecessor = false;     // One that no longer runs, and has its own tag.
+  bool has_committing_predecessor = false;  // One whose commit waits for the disk.
+  bool has_pending_write = false;           // A running unconditional write that it may undo.
+  bool is_overtaken = false;                // By an ordered write, while it did not run.
+};
+
 struct PutWriteResponse {
   bool is_synced = false;
   // Every block of the write's blobs is durable, or a saved higher version supersedes the write.
@@ -64,13 +106,13 @@ struct PutWriteResponse {
   std::optional<Tag> highest_tag;   // Of the key, after the request.
   bool has_other_versions = false;  // The key has a version besides this write's.
   RepairOutcome repair_outcome = RepairOutcome::kNoProgress;
-  // The merged proposals of the other writes of the key that are not committed yet, and that did
-  // not arrive later.
+  // The merged tickets and proposals of the other writes of the key that are not committed yet.
   std::optional<TagProposal> concurrent_proposal;
   // GetTagResponse::has_staged_writes was false at the time of `highest_tag`.
   bool is_free_of_stages = false;
-  bool has_earlier_write = false;     // A staged write could be a predecessor; see KeyHistory.
-  std::optional<WallTime> wall_time;  // Of the owner, for a stage from kFeatureVersion4.
+  bool has_earlier_write = false;         // A staged write could be a predecessor; see KeyHistory.
+  std::optional<WallTime> wall_time;      // Of the owner, for a stage from kFeatureVersion4.
+  std::optional<QueueState> queue_state;  // For a queue_entry. A node of release 0.4 omits it.
 };
 
 // Merges `record` into the owner's durable state. By the state of the record this is a stage, a
@@ -96,6 +138,7 @@ struct PutWriteRequest {
   bool is_key_stored = false;
   // Since the client's request arrived at the gateway. A stage omits it once the write has a tag.
   std::optional<Duration> request_age;
+  std::optional<QueueEntry> queue_entry;  // Only in a stage.
 };
 
 // For how long after its stage or its last HistoryQuery an owner counts a write as running.
@@ -110,15 +153,18 @@ struct HistoryQuery {
   bool is_ordered = false;
   bool ignores_tag_revisions = false;  // For KeyHistory::version_delay.
   bool has_failed = false;             // The write no longer runs, and needs no answer.
+  bool has_no_effect = false;          // With has_failed: it has sent no commit and no proposal.
+  std::optional<QueueEntry> queue_entry;
 };
 
 // By how much the latest other write of each kind arrived later. Negative if it arrived earlier,
 // and empty if the owner remembers none.
 struct KeyHistory {
-  std::optional<Duration> version_delay;  // Of those that became the highest version.
-  std::optional<Duration> unconditional_version_delay;
-  std::optional<Duration> pending_write_delay;  // Of the staged ones that wait for no predecessor.
-  std::uint32_t predecessor_count = 0;          // The running writes that arrived well before it.
+  std::optional<Duration> version_delay;                // Of the finished ones. For release 0.4.
+  std::optional<Duration> unconditional_version_delay;  // Of those that became the highest version.
+  std::optional<Duration> pending_write_delay;          // Of the staged ones. For release 0.4.
+  std::uint32_t predecessor_count = 0;                  // See QueueState.
+  std::optional<QueueState> queue_state;  // For a queue_entry. A node of release 0.4 omits it.
 };
 
 struct GetTagResponse {

@@ -2,184 +2,374 @@
 
 #include "common/rare_path.h"
 #include "object/requester.h"
+#include "record/version_history.h"
 #include "store/record_store.h"
 
 namespace dodeca {
 namespace {
 
-// Leaves the rest of kMaxPromptWriteAge for the error of the arrival times.
+// For writes that are not queued by their tickets. It leaves the rest of kMaxPromptWriteAge for the
+// error of the arrival times.
 constexpr Duration kMinPredecessorLead = kMaxPromptWriteAge / 2;
-// For how long a commit that waits for the disk counts as running.
-constexpr Duration kMaxCommitDuration = 5s;
+// For how long a stage or a commit that waits for the disk counts as running.
+constexpr Duration kMaxSyncDuration = 5s;
 constexpr Duration kMaxAge = std::chrono::years(1);
-
-bool has_history(const ObjectKey& key) {
-  return key.kind == KeyKind::kObject || key.kind == KeyKind::kPart ||
-         key.kind == KeyKind::kVersion;
-}
 
 // The bound keeps the differences of any two results within the range of Duration.
 TimePoint compute_arrival_time(std::optional<Duration> request_age, TimePoint now) {
   return now - std::clamp<Duration>(request_age.value_or(0s), 0s, kMaxAge);
 }
 
-std::uint64_t compute_table_key(ShardId shard, const ObjectKey& key) {
+Duration compute_age(TimePoint time, TimePoint now) { return now - std::max(time, now - kMaxAge); }
+
+// A write of the name can replace the null version, so those two share a queue.
+KeyHistoryTable::QueueIds compute_queue_ids(ShardId shard, const ObjectKey& key,
+                                            bool selects_latest_version) {
   std::uint64_t hash = std::hash<std::string>()(key.name);
   hash = mix_bits(hash + to_integer(key.bucket)) + key.upload_id.write_id.random;
-  return mix_bits(mix_bits(hash) + (std::uint64_t{key.part_number} << 8 | shard.slot));
+  hash = mix_bits(mix_bits(hash) + (std::uint64_t{key.part_number} << 8 | shard.slot));
+  if (key.kind != KeyKind::kVersion || *key.version_id == kNullVersionId) return {hash};
+  KeyHistoryTable::QueueIds ids{mix_bits(hash + mix_bits(key.version_id->write_id.random))};
+  if (selects_latest_version) ids.push_back(hash);
+  return ids;
 }
 
 }  // namespace
 
-bool KeyHistoryTable::is_well_before(const PendingWrite& write, TimePoint arrival_time) {
-  return write.arrival_time != kUnknownTime &&
-         arrival_time - write.arrival_time > kMinPredecessorLead;
+void KeyHistoryTable::Arrivals::add_arrival(TimePoint time, bool changes_only_tags) {
+  latest_time = std::max(latest_time, time);
+  if (!changes_only_tags) modification_time = std::max(modification_time, time);
 }
 
-KeyHistoryTable::EarlierWrites KeyHistoryTable::add_stage(const PutWriteRequest& stage,
-                                                          TimePoint now) {
-  const WriteRecord& record = stage.record;
-  if (record.version || !has_history(record.key)) return {};
-  // A repeated stage without an age may follow a commit of its write.
-  const bool has_arrival_time = stage.request_age || !stage.is_repeated;
-  if (!has_arrival_time && !stage.proposal) return {};
-  const TimePoint arrival_time = compute_arrival_time(stage.request_age, now);
-  PendingWrites& writes =
-      pending_writes_.put_value(compute_table_key(stage.header.shard, record.key));
-  auto own_write = std::ranges::find(writes, record.id, &PendingWrite::id);
-  if (own_write == writes.end()) {
-    if (writes.size() == kMaxPendingWriteCount) writes.erase(writes.begin());
-    own_write =
-        writes.insert(writes.end(), {record.id, has_arrival_time ? arrival_time : kUnknownTime});
-  }
-  own_write->arrival_time = std::min(own_write->arrival_time, arrival_time);
-  if (stage.proposal) own_write->proposal = stage.proposal;
-  own_write->expiry_time = now + kRunningWriteTimeout;
+bool KeyHistoryTable::is_predecessor(const PendingWrite& other, const PendingWrite& write) {
+  if (other.entry.is_queued_by_ticket && write.entry.is_queued_by_ticket)
+    return other.entry.ticket < write.entry.ticket;
+  return other.arrival_time != kUnknownTime &&
+         other.arrival_time + kMinPredecessorLead < write.arrival_time;
+}
 
-  EarlierWrites earlier_writes;
-  for (const PendingWrite& write : writes) {
-    if (write.id == record.id || write.arrival_time > arrival_time) continue;
-    earlier_writes.has_predecessor |= is_well_before(write, arrival_time);
-    if (!write.proposal) continue;
-    if (!earlier_writes.proposal) earlier_writes.proposal.emplace();
-    earlier_writes.proposal->merge_proposal(*write.proposal);
+// Otherwise `other` has seen the ticket of `write`, commits above it, or waits for it. The queue
+// of the name judges two writes that are in both.
+bool KeyHistoryTable::may_undo(const PendingWrite& write, const PendingWrite& other) {
+  if (other.entry_number >= write.ticket_number || other.entry_number == write.entry_number ||
+      (other.has_further_queue && write.has_further_queue)) {
+    return false;
   }
-  return earlier_writes;
+  if (!other.has_ticket || other.entry.ticket < write.entry.ticket) return true;
+  return other.entry.is_ordered && other.entry_number < write.entry_number;
+}
+
+KeyHistoryTable::History& KeyHistoryTable::take_history(std::uint64_t queue_id) {
+  History& history = histories_[queue_id % kHistoryCount];
+  if (history.queue_id == queue_id) return history;
+  return history = {.queue_id = queue_id,
+                    .evicted_arrival_time =
+                        std::max(history.evicted_arrival_time, history.arrivals.latest_time),
+                    .evicted_ticket = history.evicted_ticket};
+}
+
+KeyHistoryTable::Queue& KeyHistoryTable::take_queue(std::uint64_t queue_id) {
+  if (queues_.get_total_weight() == kMaxQueueCount && queues_.find_value(queue_id) == nullptr) {
+    auto& oldest = queues_.get_oldest();
+    evict_writes(oldest.key, oldest.value, oldest.value.size());
+  }
+  return queues_.put_value(queue_id);
+}
+
+KeyHistoryTable::PendingWrite* KeyHistoryTable::find_write(std::uint64_t queue_id,
+                                                           const WriteId& record_id) {
+  Queue* const queue = queues_.find_value(queue_id);
+  if (queue == nullptr) return nullptr;
+  const auto write = std::ranges::find(*queue, record_id, &PendingWrite::record_id);
+  return write == queue->end() ? nullptr : &*write;
+}
+
+template <class Predicate>
+void KeyHistoryTable::finish_writes(std::uint64_t queue_id, Queue& queue, Predicate is_finished) {
+  for (auto write = queue.begin(); write != queue.end();) {
+    if (!is_finished(*write)) {
+      ++write;
+      continue;
+    }
+    if (write->arrival_time != kUnknownTime) {
+      const bool changes_only_tags = write->entry.changes_only_tags;
+      take_history(queue_id).arrivals.add_arrival(write->arrival_time, changes_only_tags);
+      for (PendingWrite& other : queue) {
+        if (may_undo(other, *write))
+          other.finished_arrivals.add_arrival(write->arrival_time, changes_only_tags);
+      }
+    }
+    write = queue.erase(write);
+  }
+}
+
+void KeyHistoryTable::evict_writes(std::uint64_t queue_id, Queue& queue, std::size_t count) {
+  auto& evicted_ticket = histories_[queue_id % kHistoryCount].evicted_ticket;
+  finish_writes(queue_id, queue, [&](const PendingWrite& write) {
+    if (count == 0) return false;
+    --count;
+    const Ticket& ticket = write.entry.ticket;
+    evicted_ticket = std::max(evicted_ticket, std::pair(ticket.epoch, ticket.counter));
+    return true;
+  });
+}
+
+void KeyHistoryTable::remove_write(std::uint64_t queue_id, PendingWrite& write,
+                                   bool may_take_effect) {
+  if (!may_take_effect) write.arrival_time = kUnknownTime;
+  Queue& queue = *queues_.find_value(queue_id);
+  finish_writes(queue_id, queue, [number = write.entry_number](const PendingWrite& other) {
+    return other.entry_number == number;
+  });
+  if (queue.empty()) queues_.erase_value(queue_id);
+}
+
+KeyHistoryTable::PendingWrite& KeyHistoryTable::enter_queue(std::uint64_t queue_id,
+                                                            bool has_further_queue,
+                                                            const PendingWrite& request,
+                                                            TimePoint ownership_time,
+                                                            TimePoint now) {
+  Queue& queue = take_queue(queue_id);
+  const auto is_own_write = [&](const PendingWrite& write) {
+    return write.entry.ticket.id == request.entry.ticket.id;
+  };
+  // Such a write must enter again before it proposes, and is then judged as a late one.
+  finish_writes(queue_id, queue, [&](const PendingWrite& write) {
+    return !write.entry.has_own_tag && !write.is_running(now) && !is_own_write(write);
+  });
+  auto write = std::ranges::find_if(queue, is_own_write);
+  const bool is_new = write == queue.end();
+  if (is_new) {
+    if (queue.size() == kMaxQueueLength) evict_writes(queue_id, queue, 1);
+    write = queue.insert(queue.end(), request);
+    write->has_further_queue = has_further_queue;
+    write->entry_number = ++request_count_;
+  }
+  if (is_new || request.entry.ticket > write->entry.ticket) {
+    const History& history = histories_[queue_id % kHistoryCount];
+    write->entry = request.entry;
+    write->ticket_number = ++request_count_;
+    write->finished_arrivals = history.queue_id == queue_id ? history.arrivals : Arrivals();
+    write->memory_start_time = std::max(ownership_time, history.evicted_arrival_time);
+  }
+  write->record_id = request.record_id;
+  if (request.arrival_time != kUnknownTime)
+    write->arrival_time = std::min(write->arrival_time, request.arrival_time);
+  write->expiry_time = request.expiry_time;
+  return *write;
+}
+
+std::optional<KeyHistoryTable::Stage> KeyHistoryTable::add_stage(const PutWriteRequest& stage,
+                                                                 TimePoint ownership_time,
+                                                                 TimePoint now) {
+  const WriteRecord& record = stage.record;
+  const std::optional<QueueEntry>& entry = stage.queue_entry;
+  if (record.version || !has_queue(record.key) || !(entry || stage.request_age || stage.proposal))
+    return std::nullopt;
+  const TagProposal proposal = stage.proposal.value_or(TagProposal());
+  // A repeated stage without an age may follow a commit of its write.
+  PendingWrite request{
+      .record_id = record.id,
+      .entry = entry.value_or(QueueEntry{.ticket = {proposal.epoch, proposal.time_ms, record.id},
+                                         .is_ordered = !stage.proposal,
+                                         .has_own_tag = stage.proposal.has_value()}),
+      .has_ticket = entry.has_value(),
+      .is_arrival_before_commit = stage.request_age || !stage.is_repeated,
+      .expiry_time = now + kMaxSyncDuration};
+  if (entry || request.is_arrival_before_commit) {
+    request.arrival_time =
+        compute_arrival_time(entry ? entry->request_age : stage.request_age, now);
+  }
+
+  Stage result{
+      compute_queue_ids(stage.header.shard, record.key, request.entry.selects_latest_version),
+      record.id};
+  const auto add_ticket = [&](Epoch epoch, std::uint64_t counter) {
+    if (counter == 0) return;
+    if (!result.concurrent_proposal) result.concurrent_proposal.emplace();
+    result.concurrent_proposal->merge_proposal({epoch, counter});
+  };
+  for (const std::uint64_t queue_id : result.queue_ids) {
+    enter_queue(queue_id, queue_id != result.queue_ids.back(), request, ownership_time, now);
+    std::apply(add_ticket, histories_[queue_id % kHistoryCount].evicted_ticket);
+    for (const PendingWrite& other : *queues_.find_value(queue_id)) {
+      if (other.record_id != record.id)
+        add_ticket(other.entry.ticket.epoch, other.entry.ticket.counter);
+    }
+  }
+  return result;
+}
+
+void KeyHistoryTable::finish_stage(const Stage& stage, TimePoint now, PutWriteResponse& response) {
+  response.concurrent_proposal = stage.concurrent_proposal;
+  std::optional<QueueState> state;
+  bool has_ticket = false;
+  for (const std::uint64_t queue_id : stage.queue_ids) {
+    PendingWrite* const write = find_write(queue_id, stage.record_id);
+    if (write == nullptr) return;
+    if (!write->is_committing) write->expiry_time = now + kRunningWriteTimeout;
+    has_ticket = write->has_ticket;
+    add_queue_state(queue_id, *write, now, state);
+  }
+  response.has_earlier_write = state->predecessor_count > 0 || state->has_stalled_predecessor;
+  if (has_ticket) response.queue_state = std::move(state);
+}
+
+void KeyHistoryTable::add_queue_state(std::uint64_t queue_id, const PendingWrite& write,
+                                      TimePoint now, std::optional<QueueState>& state) const {
+  if (!state)
+    state = {.idle_time = kMaxAge, .modification_idle_time = kMaxAge, .memory_age = kMaxAge};
+  Arrivals arrivals = write.finished_arrivals;
+  for (const PendingWrite& other : *queues_.find_value(queue_id)) {
+    if (&other == &write) continue;
+    const bool is_running = other.is_running(now);
+    if (may_undo(write, other)) {
+      arrivals.add_arrival(other.arrival_time, other.entry.changes_only_tags);
+      state->has_pending_write |= is_running && !other.entry.is_ordered;
+    }
+    if (!is_predecessor(other, write) || !(write.entry.is_ordered || other.entry.is_ordered))
+      continue;
+    state->predecessor_count += is_running ? 1 : 0;
+    state->has_stalled_predecessor |= !is_running && other.entry.has_own_tag;
+    state->has_committing_predecessor |= is_running && other.is_committing;
+  }
+  state->ticket_number += write.ticket_number;
+  state->is_overtaken |= write.is_overtaken;
+  state->idle_time = std::min(state->idle_time, compute_age(arrivals.latest_time, now));
+  state->modification_idle_time =
+      std::min(state->modification_idle_time, compute_age(arrivals.modification_time, now));
+  state->memory_age = std::min(state->memory_age, compute_age(write.memory_start_time, now));
 }
 
 std::optional<KeyHistoryTable::Commit> KeyHistoryTable::prepare_commit(
     const PutWriteRequest& request, TimePoint now) {
   const WriteRecord& record = request.record;
-  if (!record.version || !has_history(record.key)) return std::nullopt;
+  if (!record.version || !has_queue(record.key)) return std::nullopt;
   const Version& version = *record.version;
-  return Commit{compute_table_key(request.header.shard, record.key),
-                record.id,
-                {version.tag.epoch, version.tag.counter},
-                version.kind,
-                compute_arrival_time(request.request_age, now),
-                now,
-                version.kind == WriteKind::kUnconditional && !version.attributes.upload_id &&
-                    !has_linked_blobs(record) && !request.is_write_back && !record.is_saved};
+  return Commit{
+      compute_queue_ids(request.header.shard, record.key, /*selects_latest_version=*/true),
+      {version.tag.epoch, version.tag.counter, record.id},
+      version.kind,
+      compute_arrival_time(request.request_age, now),
+      now,
+      version.kind == WriteKind::kUnconditional && !version.attributes.upload_id &&
+          !has_linked_blobs(record) && !request.is_write_back && !record.is_saved,
+      record.key.kind == KeyKind::kVersion || !is_unversioned(version)};
 }
 
 Status KeyHistoryTable::admit_commit(const Commit& commit) {
-  PendingWrites* const writes = pending_writes_.find_value(commit.key_hash);
-  if (writes == nullptr) return {};
-  const auto own_write = std::ranges::find(*writes, commit.write_id, &PendingWrite::id);
-  if (own_write == writes->end()) return {};
-  if (own_write->is_overtaken && commit.is_refusable) {
-    count_rare_path("owner refuses an overtaken commit");
-    return make_error(ErrorCode::kAlreadyExists,
-                      "the commit was delayed, and a later write of the key has overtaken it");
+  if (commit.kind == WriteKind::kWithdrawal) return {};
+  for (const std::uint64_t queue_id : commit.queue_ids) {
+    PendingWrite* const write = find_write(queue_id, commit.tag.id);
+    if (write == nullptr) continue;
+    if (write->is_overtaken && commit.is_refusable) {
+      count_rare_path("owner refuses an overtaken commit");
+      return make_error(ErrorCode::kAlreadyExists,
+                        "the commit was delayed, and a later write of the key has overtaken it");
+    }
+    write->expiry_time = commit.receipt_time + kMaxSyncDuration;
+    write->is_committing = true;
   }
-  own_write->expiry_time = commit.receipt_time + kMaxCommitDuration;
   return {};
 }
 
 void KeyHistoryTable::add_commit(const Commit& commit, const std::optional<Tag>& highest_tag) {
-  PendingWrites* const writes = pending_writes_.find_value(commit.key_hash);
-  if (writes == nullptr) return;
-  const auto own_write = std::ranges::find(*writes, commit.write_id, &PendingWrite::id);
-  if (own_write == writes->end()) return;
-  const TimePoint arrival_time = std::min(own_write->arrival_time, commit.arrival_time);
-  writes->erase(own_write);
-  if (commit.kind != WriteKind::kWithdrawal && arrival_time != kUnknownTime && highest_tag &&
-      highest_tag->get_record_id() == commit.write_id) {
-    CommittedWrites& entry = committed_writes_[commit.key_hash % kMaxKeyCount];
-    if (entry.key_hash != commit.key_hash) entry = {commit.key_hash};
-    entry.arrival_time = std::max(entry.arrival_time, arrival_time);
-    if (commit.kind == WriteKind::kUnconditional) {
-      entry.unconditional_arrival_time = std::max(entry.unconditional_arrival_time, arrival_time);
+  const bool is_highest = highest_tag && highest_tag->get_record_id() == commit.tag.id;
+  for (const std::uint64_t queue_id : commit.queue_ids) {
+    PendingWrite* write = find_write(queue_id, commit.tag.id);
+    if (write == nullptr) continue;
+    if (commit.kind == WriteKind::kWithdrawal) {
+      // A revision keeps its position in the queue of the name while it stages another base.
+      if (!write->has_ticket || write->entry.has_own_tag || queue_id != commit.queue_ids.back())
+        remove_write(queue_id, *write, /*may_take_effect=*/false);
+      continue;
     }
-    if (commit.kind != WriteKind::kTagRevision) {
-      entry.modification_arrival_time = std::max(entry.modification_arrival_time, arrival_time);
+    write->arrival_time = std::min(write->arrival_time, commit.arrival_time);
+    if (is_highest && commit.kind == WriteKind::kUnconditional && write->is_arrival_before_commit) {
+      TimePoint& time = take_history(queue_id).unconditional_arrival_time;
+      time = std::max(time, write->arrival_time);
     }
-    // The version now stands for the earlier writes that have failed, or whose tags are lower.
-    const auto is_covered = [&](const PendingWrite& write) {
-      if ((write.is_ordered || !write.proposal) && write.expiry_time > commit.receipt_time)
-        return false;
-      const TagProposal proposal = write.proposal.value_or(TagProposal{});
-      return write.arrival_time <= arrival_time && proposal.epoch <= commit.tag.epoch &&
-             proposal.time_ms <= commit.tag.time_ms;
-    };
-    writes->erase(std::ranges::remove_if(*writes, is_covered).begin(), writes->end());
+    // The version now stands for the stalled writes with lower tags.
+    const Ticket covered_bound{commit.tag.epoch, commit.tag.counter};
+    Queue& queue = *queues_.find_value(queue_id);
+    finish_writes(queue_id, queue, [&](const PendingWrite& other) {
+      return other.record_id == commit.tag.id ||
+             (!commit.is_removable && !other.is_running(commit.receipt_time) &&
+              other.entry.ticket < covered_bound);
+    });
+    if (queue.empty()) queues_.erase_value(queue_id);
   }
-  if (writes->empty()) pending_writes_.erase_value(commit.key_hash);
 }
 
-// A proposal remains, because some owners may have the commit.
-void KeyHistoryTable::end_failed_write(std::uint64_t key_hash, const WriteId& id) {
-  PendingWrites* const writes = pending_writes_.find_value(key_hash);
-  if (writes == nullptr) return;
-  const auto write = std::ranges::find(*writes, id, &PendingWrite::id);
-  if (write == writes->end()) return;
-  write->expiry_time = kUnknownTime;
-  if (!write->proposal) writes->erase(write);
-  if (writes->empty()) pending_writes_.erase_value(key_hash);
+// A tag remains, because some owners may have the commit.
+void KeyHistoryTable::end_failed_write(std::uint64_t queue_id, const HistoryQuery& query) {
+  PendingWrite* const write = find_write(queue_id, query.write_id);
+  if (write == nullptr) return;
+  if (query.has_no_effect || !write->entry.has_own_tag)
+    return remove_write(queue_id, *write, !query.has_no_effect);
+  if (!write->is_committing) write->expiry_time = kUnknownTime;
 }
 
-KeyHistory KeyHistoryTable::answer_query(ShardId shard, const ObjectKey& key,
-                                         const HistoryQuery& query, TimePoint now) {
-  const std::uint64_t key_hash = compute_table_key(shard, key);
-  KeyHistory history;
-  if (query.has_failed) {
-    end_failed_write(key_hash, query.write_id);
-    return history;
-  }
+void KeyHistoryTable::add_delays(std::uint64_t queue_id, const HistoryQuery& query, TimePoint now,
+                                 KeyHistory& delays) const {
   const TimePoint arrival_time = compute_arrival_time(query.request_age, now);
   const auto get_delay = [&](TimePoint time) {
     return time == kUnknownTime ? std::nullopt : std::optional(time - arrival_time);
   };
-  if (const CommittedWrites& entry = committed_writes_[key_hash % kMaxKeyCount];
-      entry.key_hash == key_hash) {
-    history.version_delay = query.ignores_tag_revisions
-                                ? get_delay(entry.modification_arrival_time).value_or(-kMaxAge)
-                                : get_delay(entry.arrival_time);
-    history.unconditional_version_delay = get_delay(entry.unconditional_arrival_time);
+  const History& history = histories_[queue_id % kHistoryCount];
+  if (history.queue_id == queue_id) {
+    delays.unconditional_version_delay = get_delay(history.unconditional_arrival_time);
+    delays.version_delay = query.ignores_tag_revisions
+                               ? get_delay(history.arrivals.modification_time).value_or(-kMaxAge)
+                               : get_delay(history.arrivals.latest_time);
   }
-  PendingWrites* const writes = pending_writes_.find_value(key_hash);
-  if (writes == nullptr) return history;
-  for (PendingWrite& write : *writes) {
-    if (write.id == query.write_id) continue;
-    const bool is_running = write.expiry_time > now;
-    if (query.is_ordered && is_well_before(write, arrival_time)) {
-      history.predecessor_count += is_running ? 1 : 0;
-      write.is_overtaken |= !is_running;
+  const Queue* const queue = queues_.find_value(queue_id);
+  if (query.queue_entry || queue == nullptr) return;
+  // A gateway of release 0.4 commits despite QueueState::is_overtaken, unless it sees a later
+  // write.
+  const auto own_write = std::ranges::find(*queue, query.write_id, &PendingWrite::record_id);
+  const bool is_overtaken = own_write != queue->end() && own_write->is_overtaken;
+  for (const PendingWrite& other : *queue) {
+    if (other.record_id == query.write_id || (other.entry.is_ordered && !is_overtaken)) continue;
+    delays.pending_write_delay =
+        std::max(delays.pending_write_delay, get_delay(other.arrival_time));
+  }
+}
+
+KeyHistory KeyHistoryTable::answer_query(const GetTagRequest& request, TimePoint ownership_time,
+                                         TimePoint now) {
+  const HistoryQuery& query = *request.history_query;
+  const std::optional<QueueEntry>& entry = query.queue_entry;
+  KeyHistory result;
+  std::optional<QueueState> state;
+  const QueueIds queue_ids =
+      compute_queue_ids(request.header.shard, request.key, entry && entry->selects_latest_version);
+  for (const std::uint64_t queue_id : queue_ids) {
+    if (query.has_failed) {
+      end_failed_write(queue_id, query);
+      continue;
     }
-    if (!write.is_waiting && (write.proposal || is_running)) {
-      history.pending_write_delay =
-          std::max(history.pending_write_delay, get_delay(write.arrival_time));
+    PendingWrite& write =
+        enter_queue(queue_id, queue_id != queue_ids.back(),
+                    {.record_id = query.write_id,
+                     .entry = entry.value_or(QueueEntry{.ticket = {.id = query.write_id},
+                                                        .is_ordered = query.is_ordered}),
+                     .has_ticket = entry.has_value(),
+                     .arrival_time = compute_arrival_time(query.request_age, now),
+                     .expiry_time = now + kRunningWriteTimeout},
+                    ownership_time, now);
+    if (query.is_ordered) {
+      write.entry.is_ordered =
+          true;  // Without a ticket, the stage of a completion does not say so.
+      for (PendingWrite& other : *queues_.find_value(queue_id))
+        other.is_overtaken |= !other.is_running(now) && is_predecessor(other, write);
     }
+    add_queue_state(queue_id, write, now, state);
+    add_delays(queue_id, query, now, result);
   }
-  if (const auto write = std::ranges::find(*writes, query.write_id, &PendingWrite::id);
-      write != writes->end()) {
-    write->arrival_time = std::min(write->arrival_time, arrival_time);
-    write->expiry_time = now + kRunningWriteTimeout;
-    write->is_ordered = query.is_ordered;
-    write->is_waiting = history.predecessor_count > 0;
-    write->is_overtaken = false;
-  }
-  return history;
+  if (state) result.predecessor_count = state->predecessor_count;
+  if (entry) result.queue_state = std::move(state);
+  return result;
 }
 
 }  // namespace dodeca

@@ -69,7 +69,7 @@ Task<Result<GetTagResponse>> ReadService::handle_request(const GetTagRequest& re
                             state->has_staged_writes || node_.table.may_lack_stages(shard)};
     if (request.history_query) {
       response.history = node_.key_histories.answer_query(
-          shard.id, request.key, *request.history_query, node_.connection.get_runtime().get_time());
+          request, shard.creation_time, node_.connection.get_runtime().get_time());
     }
     return response;
   };

@@ -100,7 +100,7 @@ Result<WriteService::WriteLookup> WriteService::look_up_write(const ShardState& 
                                                               const PutWriteRequest& request) {
   node_.store.look_up_write_effects(shard.id, request.record);
   return WriteLookup{
-      shard.is_synced(), node_.table.may_lack_stages(shard),
+      shard.is_synced(), node_.table.may_lack_stages(shard), shard.creation_time,
       request.is_repeated ? confirm_write(node_.store, shard.id, request.record) : std::nullopt};
 }
 
@@ -111,12 +111,11 @@ Status WriteService::submit_write(PutWriteRequest&& request, Result<WriteLookup>
   DODECA_RETURN_IF_ERROR(validate_write_request(*map, request));
   DODECA_RETURN_IF_ERROR(check_write_allowed(*map, request));
   const TimePoint now = node_.connection.get_runtime().get_time();
-  const KeyHistoryTable::EarlierWrites earlier_writes = node_.key_histories.add_stage(request, now);
+  const std::optional<KeyHistoryTable::Stage> stage =
+      node_.key_histories.add_stage(request, lookup->ownership_time, now);
   const std::optional<KeyHistoryTable::Commit> commit =
       KeyHistoryTable::prepare_commit(request, now);
-  PutWriteResponse response{.is_synced = lookup->is_synced,
-                            .concurrent_proposal = earlier_writes.proposal,
-                            .has_earlier_write = earlier_writes.has_predecessor};
+  PutWriteResponse response{.is_synced = lookup->is_synced};
   if (!request.record.version && map->header.feature_version >= kFeatureVersion4)
     response.wall_time = node_.connection.get_runtime().get_wall_time();
   if (lookup->confirmed_state) {
@@ -124,7 +123,7 @@ Status WriteService::submit_write(PutWriteRequest&& request, Result<WriteLookup>
     response.has_pieces = true;
     response.highest_tag = std::move(lookup->confirmed_state->highest_tag);
     response.has_other_versions = true;  // At worst, this costs a needless "saved" notice.
-    if (commit) node_.key_histories.add_commit(*commit, response.highest_tag);
+    update_key_history(stage, commit, response);
     responder.send_reply(response);
     return {};
   }
@@ -139,6 +138,7 @@ Status WriteService::submit_write(PutWriteRequest&& request, Result<WriteLookup>
       std::move(responder),
       request.header,
       request.record.version && !is_notice,
+      stage,
       commit,
       std::move(response),
       request.should_repair ? std::make_unique<WriteRecord>(request.record) : nullptr,
@@ -175,11 +175,19 @@ void WriteService::finish_write(PendingWrite& write, Result<MutationResult>&& re
   response.highest_tag = std::move(result->write.highest_tag);
   response.has_other_versions = result->write.has_other_versions;
   response.is_free_of_stages &= !result->write.has_staged_writes;
-  if (write.commit) node_.key_histories.add_commit(*write.commit, response.highest_tag);
+  update_key_history(write.stage, write.commit, response);
   if (!response.has_pieces && write.record_to_repair) {
     return tasks_.spawn(repair_for_writer(std::move(write)));
   }
   send_response(write);
+}
+
+void WriteService::update_key_history(const std::optional<KeyHistoryTable::Stage>& stage,
+                                      const std::optional<KeyHistoryTable::Commit>& commit,
+                                      PutWriteResponse& response) {
+  if (stage)
+    node_.key_histories.finish_stage(*stage, node_.connection.get_runtime().get_time(), response);
+  if (commit) node_.key_histories.add_commit(*commit, response.highest_tag);
 }
 
 Task<> WriteService::repair_for_writer(PendingWrite write) {

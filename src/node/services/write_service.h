@@ -17,6 +17,7 @@ class WriteService {
   struct WriteLookup {
     bool is_synced = false;
     bool may_lack_stages = true;
+    TimePoint ownership_time;
     std::optional<KeyState> confirmed_state;  // Set if the store has the repeated write.
   };
   // A write that the store has queued.
@@ -24,6 +25,7 @@ class WriteService {
     WriteResponder responder;
     ShardHeader header;
     bool is_commit = false;  // Of any kind of key.
+    std::optional<KeyHistoryTable::Stage> stage;
     std::optional<KeyHistoryTable::Commit> commit;
     PutWriteResponse response;
     std::unique_ptr<WriteRecord> record_to_repair;  // Null unless the request has should_repair.
@@ -43,6 +45,9 @@ class WriteService {
   Task<> finish_writes();
   void finish_write(PendingWrite& write, Result<MutationResult>&& result);
   Task<> repair_for_writer(PendingWrite write);
+  void update_key_history(const std::optional<KeyHistoryTable::Stage>& stage,
+                          const std::optional<KeyHistoryTable::Commit>& commit,
+                          PutWriteResponse& response);
   void send_response(PendingWrite& write);
 
   const ServiceContext node_;

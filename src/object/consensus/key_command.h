@@ -34,7 +34,6 @@ class WriteCommand : public KeyCommand {
  public:
   // Otherwise the write keeps the tag and the date from its stage, as an unconditional one does.
   virtual bool follows_base() const { return true; }
-  ArrivalOrder::OrderedEffect get_effect() const override { return {follows_base()}; }
   // Returns whether the write is garbage once a version with other content is saved above it.
   virtual bool keeps_content() const { return false; }
   // Returns the record that must be committed once the write is saved.

@@ -75,7 +75,9 @@ class PaxosDriver {
     DODECA_CO_RETURN_IF_ERROR(co_await command_.check_precondition(proposer_));
     DODECA_CO_RETURN_IF_ERROR(co_await check_cancellation(proposer_.requester));
     if (proposer_.arrival_order == nullptr) co_return 0;
-    co_return co_await proposer_.arrival_order->count_predecessors(command_.get_effect());
+    const std::optional<WriteRecord>& base = paxos_.get_latest_record();
+    co_return co_await proposer_.arrival_order->count_predecessors(
+        command_.get_effect(), base ? base->version->tag : Tag());
   }
 
   Task<Result<bool>> run_ballot(Tag previous_ballot) {

@@ -28,8 +28,8 @@ class WriteArbiter {
   Task<> withdraw_write(WriteRecord record);
   // Passes the entry of a failed write, if any, to the finisher.
   void abandon_write();
-  // See WriteCommand.
-  bool follows_base() const { return command_->follows_base(); }
+  // Returns false for a link and a re-encoding, and also for a revision.
+  bool changes_object() const { return !command_->refreshes_head() && !command_->keeps_content(); }
 
  private:
   Proposer proposer_;

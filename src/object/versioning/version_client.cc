@@ -122,10 +122,8 @@ class VersionRevisionCommand final : public VersionCommand {
     if (requires_latest_version_) {
       const auto head = co_await proposer.registers.read_record(make_head_key(proposer.record.key));
       DODECA_CO_RETURN_IF_ERROR(head);
-      // It may directly precede an unconditional write, which does not wait for it.
       if (!*head || is_deleted(*(*head)->version) ||
-          (get_history_id(*(*head)->version) != history_id_ &&
-           (*head)->version->kind != WriteKind::kUnconditional))
+          get_history_id(*(*head)->version) != history_id_)
         co_return make_replacement_error();
     }
     const WriteId& id = proposer.record.id;
@@ -184,29 +182,56 @@ Task<Status> VersionClient::set_versioning(SetBucketVersioning change, const Req
 Task<Result<std::optional<Version>>> VersionClient::remove_version(ObjectKey key,
                                                                    WriteCondition condition,
                                                                    VersionChangeOptions options) {
-  std::optional<Version> removed_version;
-  Result<WriteRecord> record = co_await objects_.get_record(key);
-  Status status = record.map([](const WriteRecord&) {});
-  if (status) {
-    auto owned_command = std::make_unique<RemovalCommand>(
-        context_.connection, key, options.bypasses_governance, std::move(condition));
-    RemovalCommand& command = *owned_command;
-    OrderedWrite write(context_, finisher_, key, std::move(owned_command), options.requester);
-    status = co_await command.check_record(std::move(*record));
-    if (status) {
-      status = co_await (options.expiry_check ? write.commit_expiry(options.expiry_check)
-                                              : write.commit_tombstone());
-    }
-    if (status) removed_version = command.get_removed_version();
-    if (!status) status = co_await command.explain_error(*this, status.error());
+  ArrivalOrder order(context_.connection, options.requester, {.is_ordered = true});
+  // An earlier write can still create the null version, so its absence is no reason to skip the
+  // queue.
+  const bool needs_queue = options.requester != nullptr && *key.version_id == kNullVersionId;
+  Result<Version> removed = co_await write_removal(key, condition, options, order, needs_queue);
+  if (needs_queue && has_error_code(removed, ErrorCode::kNotFound)) {
+    const Status status = co_await order.wait_for_predecessors();
+    if (status) removed = co_await write_removal(key, condition, options, order, false);
+    if (!status) removed = Failure(status.error());
   }
-  if (!has_error_code(status, ErrorCode::kNotFound)) DODECA_CO_RETURN_IF_ERROR(status);
+  const bool is_absent = has_error_code(removed, ErrorCode::kNotFound);
+  if (!removed) order.leave_queue(is_absent || !is_rejection(removed.error()));
+  if (!is_absent) DODECA_CO_RETURN_IF_ERROR(removed);
   if (!options.defers_refresh) DODECA_CO_RETURN_IF_ERROR(co_await refresh_head(std::move(key)));
-  co_return removed_version;
+  co_return removed ? std::optional(std::move(*removed)) : std::nullopt;
+}
+
+Task<Result<Version>> VersionClient::write_removal(ObjectKey key, WriteCondition condition,
+                                                   VersionChangeOptions options,
+                                                   ArrivalOrder& order, bool stages_if_absent) {
+  Result<WriteRecord> record = co_await objects_.get_record(key);
+  if (!stages_if_absent || !has_error_code(record, ErrorCode::kNotFound))
+    DODECA_CO_RETURN_IF_ERROR(record);
+  auto owned_command = std::make_unique<RemovalCommand>(
+      context_.connection, key, options.bypasses_governance, std::move(condition));
+  RemovalCommand& command = *owned_command;
+  OrderedWrite write(context_, finisher_, key, std::move(owned_command), options.requester, &order);
+  Status status;
+  if (record) status = co_await command.check_record(std::move(*record));
+  if (status) {
+    status = co_await (options.expiry_check ? write.commit_expiry(options.expiry_check)
+                                            : write.commit_tombstone());
+  }
+  if (!status) co_return co_await command.explain_error(*this, status.error());
+  co_return command.get_removed_version();
 }
 
 Task<Result<Version>> VersionClient::revise_version(ObjectKey key, AttributeUpdate update,
                                                     VersionChangeOptions options) {
+  ArrivalOrder order(context_.connection, options.requester,
+                     {.is_ordered = true, .selects_latest_version = key.kind == KeyKind::kObject});
+  Result<Version> version = co_await write_revision(key, std::move(update), options, order);
+  if (!version) order.leave_queue(/*may_take_effect=*/!is_rejection(version.error()));
+  if (version) DODECA_CO_RETURN_IF_ERROR(co_await refresh_head(std::move(key)));
+  co_return version;
+}
+
+Task<Result<Version>> VersionClient::write_revision(ObjectKey key, AttributeUpdate update,
+                                                    VersionChangeOptions options,
+                                                    ArrivalOrder& order) {
   const bool selects_latest = key.kind == KeyKind::kObject;
   Status status;
   for (int attempt_count = 0; attempt_count < kMaxRevisionAttemptCount; ++attempt_count) {
@@ -229,17 +254,15 @@ Task<Result<Version>> VersionClient::revise_version(ObjectKey key, AttributeUpda
                                                                   *record, update, selects_latest);
     VersionRevisionCommand& command = *owned_command;
     OrderedWrite write(context_, finisher_, version_key, std::move(owned_command),
-                       options.requester);
+                       options.requester, &order);
     status = co_await command.check_record(*record);
     if (status) status = co_await write.commit_revision(*record);
-    if (status) {
-      DODECA_CO_RETURN_IF_ERROR(co_await refresh_head(std::move(key)));
-      co_return write.get_version();
-    }
+    if (status) co_return write.get_version();
     const ErrorCode code = status.error().code;
     if (code != ErrorCode::kAlreadyExists && code != ErrorCode::kFailedPrecondition &&
         code != ErrorCode::kNotFound)
       co_return co_await command.explain_error(*this, status.error());
+    DODECA_CO_RETURN_IF_ERROR(co_await order.wait_for_predecessors());
   }
   co_return make_error(ErrorCode::kUnavailable, "cannot revise the version: {}",
                        status.error().message);

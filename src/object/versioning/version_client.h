@@ -11,6 +11,8 @@
 
 namespace dodeca {
 
+class ArrivalOrder;
+
 struct VersionChangeOptions {
   bool bypasses_governance = false;
   Requester* requester = nullptr;
@@ -54,6 +56,14 @@ class VersionClient {
   ObjectClient& get_object_client() const { return objects_; }
 
  private:
+  // These two leave `order` to their caller. The first returns kNotFound for an absent version,
+  // with `stages_if_absent` only after a stage.
+  Task<Result<Version>> write_removal(ObjectKey key, WriteCondition condition,
+                                      VersionChangeOptions options, ArrivalOrder& order,
+                                      bool stages_if_absent);
+  Task<Result<Version>> write_revision(ObjectKey key, AttributeUpdate update,
+                                       VersionChangeOptions options, ArrivalOrder& order);
+
   ReadContext context_;
   ObjectClient& objects_;
   PendingWriteFinisher finisher_{context_};

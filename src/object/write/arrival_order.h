@@ -2,60 +2,82 @@
 
 #include "cluster/group_route.h"
 #include "object/requester.h"
-#include "protocol/node_protocol.h"
+#include "object/write/queue_summary.h"
 
 namespace dodeca {
 
-// Keeps one write from undoing a write of its key that arrived later, and an ordered one from being
-// undone by an earlier one. See docs/protocol/write.md.
+// The ticket of one request in the queue of its key. It keeps the write from undoing one that
+// arrived later, and an ordered one from being undone by an earlier one. A request that stages
+// several records, one after the other, uses one ArrivalOrder. See docs/protocol/write.md.
 class ArrivalOrder {
  public:
   enum class Position : std::uint8_t {
-    kLatest,  // No later write is known.
+    kLatest,  // It undoes no later write.
     // The write may count as overwritten by a later unconditional one, and must not be committed.
     kOverwritten,
   };
   // What an ordered write would do if Paxos chose it now.
   struct OrderedEffect {
-    bool follows_base = true;  // Otherwise its tag can be above those of later, staged writes.
-    bool keeps_tags = false;   // It undoes no tag revision.
+    bool keeps_tags = false;  // It undoes no tag revision.
   };
 
-  // `requester` may be null. The arguments must outlive this.
-  ArrivalOrder(ClusterConnection& connection, const WriteRecord& record, const Requester* requester)
-      : connection_(connection), record_(record), requester_(requester) {}
+  // `requester` may be null. The write then waits for no other, and has a ticket only if it has its
+  // own tag. Only the flags of `entry` that describe the write are used.
+  ArrivalOrder(ClusterConnection& connection, Requester* requester, QueueEntry entry)
+      : connection_(connection), requester_(requester), entry_(entry) {}
 
-  void add_stage_response(SlotIndex slot, const PutWriteResponse& response) {
-    if (response.has_earlier_write) slots_with_earlier_write_.insert(slot);
-  }
+  Requester* get_requester() const { return requester_; }
 
-  // For an unconditional write. The first returns whether it is so old that the second must precede
-  // its commit. That returns kSuperseded if there is a later write, and this one cannot precede it.
-  // Requires: the write is staged.
-  bool needs_query() const;
-  Task<Result<Position>> find_position();
+  // Adds the ticket to `stage`. That is `proposal` until fix_ticket has been called.
+  void prepare_stage(const GroupRoute& route, const TagProposal& proposal, TimePoint arrival_time,
+                     PutWriteRequest& stage);
+  void add_stage_response(SlotIndex slot, const PutWriteResponse& response);
+  // The first call raises the ticket to `tag`, which is above all that the stage has found. If it
+  // returns true, run_query must follow.
+  bool fix_ticket(const Tag& tag);
+  // States the ticket to a write quorum.
+  Task<Status> run_query();
 
-  // For an ordered write, after it has read its base. Returns the number of earlier writes for
-  // which it must wait, or kSuperseded if it would undo a later one. A waiting write must repeat
-  // the call within kRunningWriteTimeout. Requires: the write is staged.
-  Task<Result<int>> count_predecessors(OrderedEffect effect);
+  // Returns whether the last stage or query lets an unconditional write commit now.
+  bool may_commit() const { return !is_queued() || (is_summary_recent() && has_turn()); }
 
-  // Lets the later writes of the key go on. It does not wait.
-  void report_failure();
+  // The next two return kSuperseded if the write would undo a later one. Requires: it is staged.
+
+  // For an unconditional write, unless may_commit. Waits for the ordered predecessors.
+  Task<Result<Position>> find_position(bool is_cancellable);
+  // For an ordered write, after it has read `base_tag`. Returns the number of writes for which it
+  // must wait before it reads again. It must repeat the call within kRunningWriteTimeout.
+  Task<Result<int>> count_predecessors(OrderedEffect effect, Tag base_tag);
+  // For an ordered write that has no base. It is not judged as late.
+  Task<Status> wait_for_predecessors();
+
+  // Lets the later writes of the key go on, for a request that commits nothing. It does not wait.
+  // Without `may_take_effect`, it also does not count as an arrival.
+  void leave_queue(bool may_take_effect);
 
  private:
-  struct HistorySummary;
-
-  bool has_history() const;
-  Task<Result<HistorySummary>> query_history(HistoryQuery query, bool waits_for_later_writes);
-  Task<Result<HistorySummary>> run_query(const GroupRoute& route, HistoryQuery query);
-  bool would_undo_later_write(const HistorySummary& summary) const;
+  bool has_ticket() const;
+  bool is_queued() const { return requester_ != nullptr && has_ticket(); }
+  bool is_summary_recent() const;
+  bool has_turn() const;
+  HistoryQuery make_query() const;
+  // Repeats run_query while its result may be an effect of its own delay.
+  Task<Status> update_summary();
+  Task<> wait_for_next_poll(TimePoint start_time);
+  // Returns whether the write must read the key again.
+  Task<Result<bool>> finish_stalled_commits();
 
   ClusterConnection& connection_;
-  const WriteRecord& record_;
-  const Requester* requester_;
-  TimePoint confirmation_time_ = TimePoint::min();  // When the last successful query began.
-  SlotSet slots_with_earlier_write_;                // As of the stage.
+  Requester* requester_;
+  QueueEntry entry_;
+  bool is_ticket_fixed_ = false;
+  bool keeps_tags_ = false;
+  bool has_finished_stalled_commits_ = false;
+  // Of the last stage.
+  std::optional<ObjectKey> key_;
+  WriteId record_id_;
+  TimePoint arrival_time_;
+  QueueSummary summary_{connection_};
 };
 
 }  // namespace dodeca

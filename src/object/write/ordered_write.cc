@@ -6,9 +6,14 @@
 namespace dodeca {
 
 OrderedWrite::OrderedWrite(ReadContext& context, PendingWriteFinisher& finisher, ObjectKey key,
-                           std::unique_ptr<WriteCommand> command, Requester* requester)
-    : StagedWrite(context.connection, std::move(key), command->follows_base(), requester),
-      arbiter_(context, finisher, std::move(command)) {}
+                           std::unique_ptr<WriteCommand> command, Requester* requester,
+                           ArrivalOrder* shared_order)
+    : StagedWrite(context.connection, std::move(key),
+                  {.is_ordered = true, .has_own_tag = !command->follows_base()}, requester,
+                  shared_order),
+      arbiter_(context, finisher, std::move(command)) {
+  counts_as_arrival_ = requester != nullptr || arbiter_.changes_object();
+}
 
 OrderedWrite::~OrderedWrite() {
   if (phase_ != Phase::kSaved) arbiter_.abandon_write();

@@ -10,7 +10,8 @@ namespace dodeca {
 class OrderedWrite final : public StagedWrite {
  public:
   OrderedWrite(ReadContext& context, PendingWriteFinisher& finisher, ObjectKey key,
-               std::unique_ptr<WriteCommand> command, Requester* requester);
+               std::unique_ptr<WriteCommand> command, Requester* requester,
+               ArrivalOrder* shared_order = nullptr);
   // Also after a cancellation of its task, the entry of an unsaved write goes to the finisher.
   ~OrderedWrite() override;
 
@@ -27,6 +28,7 @@ class OrderedWrite final : public StagedWrite {
 
  private:
   Task<Status> run_attempt(const GroupRoute& route) override;
+  bool may_take_effect(const Error& error) const override { return !is_rejection(error); }
 
   WriteArbiter arbiter_;
 };

@@ -11,11 +11,9 @@ namespace {
 // Each further attempt follows a write that has replaced the content or the blobs of the base.
 constexpr int kMaxAttemptCount = 32;
 
-}  // namespace
-
-Task<Result<ObjectAttributes>> write_revision(ReadContext& context, PendingWriteFinisher& finisher,
-                                              WriteRecord base, RevisionKind kind,
-                                              AttributeUpdate update, Requester* requester) {
+Task<Result<ObjectAttributes>> run_attempts(ReadContext& context, PendingWriteFinisher& finisher,
+                                            WriteRecord base, RevisionKind kind,
+                                            AttributeUpdate update, ArrivalOrder& order) {
   Status status;
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     // A link to the blobs of a superseded version would make the owners decode them again.
@@ -28,16 +26,30 @@ Task<Result<ObjectAttributes>> write_revision(ReadContext& context, PendingWrite
     base = std::move(latest->record);
     OrderedWrite write(context, finisher, base.key,
                        std::make_unique<RevisionCommand>(base.version->tag, kind, update),
-                       requester);
+                       order.get_requester(), &order);
     status = co_await write.commit_revision(base);
     if (status) co_return write.get_committed_record().version->attributes;
     if (!has_error_code(status, ErrorCode::kNotFound) &&
         !has_error_code(status, ErrorCode::kFailedPrecondition)) {
       co_return Failure(status.error());
     }
+    DODECA_CO_RETURN_IF_ERROR(co_await order.wait_for_predecessors());
   }
   co_return make_error(ErrorCode::kUnavailable, "cannot revise the object: {}",
                        status.error().message);
+}
+
+}  // namespace
+
+Task<Result<ObjectAttributes>> write_revision(ReadContext& context, PendingWriteFinisher& finisher,
+                                              WriteRecord base, RevisionKind kind,
+                                              AttributeUpdate update, Requester* requester) {
+  ArrivalOrder order(context.connection, requester,
+                     {.is_ordered = true, .changes_only_tags = kind == RevisionKind::kTags});
+  Result<ObjectAttributes> attributes =
+      co_await run_attempts(context, finisher, std::move(base), kind, std::move(update), order);
+  if (!attributes) order.leave_queue(/*may_take_effect=*/!is_rejection(attributes.error()));
+  co_return attributes;
 }
 
 }  // namespace dodeca

@@ -16,12 +16,14 @@ constexpr Duration kProbeTimeout = 3s;
 
 }  // namespace
 
-StagedWrite::StagedWrite(ClusterConnection& connection, ObjectKey key, bool follows_base,
-                         Requester* requester)
+StagedWrite::StagedWrite(ClusterConnection& connection, ObjectKey key, QueueEntry entry,
+                         Requester* requester, ArrivalOrder* shared_order)
     : connection_(connection),
       record_{.id = draw_write_id(connection.get_runtime()), .key = std::move(key)},
-      dating_(follows_base),
-      requester_(requester) {}
+      dating_(/*follows_base=*/!entry.has_own_tag),
+      requester_(requester),
+      own_order_(connection, requester, entry),
+      arrival_order_(shared_order != nullptr ? *shared_order : own_order_) {}
 
 Task<Status> StagedWrite::append(Buffer data) {
   if (record_.begin_epoch == 0) {
@@ -119,7 +121,7 @@ Task<Status> StagedWrite::save_version(Version version) {
              has_reachable_write_quorum(connection_, record_.key,
                                         SlotSet::make_full() - transfer_.unsynced_slots))));
   if (status && phase_ != Phase::kOverwritten) phase_ = Phase::kSaved;
-  if (!status) arrival_order_.report_failure();
+  if (!status) own_order_.leave_queue(has_tag() && may_take_effect(status.error()));
   if (is_saved() && connection_.get_map()->find_versioning(record_.key.bucket) != nullptr)
     co_return co_await finish_versioned_write(connection_, get_committed_record(),
                                               transfer_.highest_tag);
@@ -136,8 +138,9 @@ Task<Result<Duration>> StagedWrite::run_stage(const GroupRoute& route) {
     observe_stage_response(route, slot, response);
   };
   PutWriteRequest request{.record = record_};
-  if (!has_tag()) request.request_age = start_time - *transfer_.arrival_time;
-  dating_.add_proposal(route, version_, request);
+  if (!has_tag() && counts_as_arrival_) request.request_age = start_time - *transfer_.arrival_time;
+  arrival_order_.prepare_stage(route, dating_.compute_proposal(route, Tag(), version_),
+                               *transfer_.arrival_time, request);
   DODECA_CO_RETURN_IF_ERROR(co_await run_stage_round(connection_, route, transfer_,
                                                      std::move(request), observe_response));
   const Duration duration = connection_.get_runtime().get_time() - start_time;
@@ -150,6 +153,8 @@ Task<Result<Duration>> StagedWrite::run_stage(const GroupRoute& route) {
   if (requester_ != nullptr) requester_->amend_attributes(version_.attributes);
   dating_.assign_tag(route, record_, transfer_.highest_tag, version_);
   phase_ = Phase::kTagged;
+  if (arrival_order_.fix_ticket(version_.tag))
+    DODECA_CO_RETURN_IF_ERROR(co_await arrival_order_.run_query());
   co_return duration;
 }
 
@@ -160,9 +165,9 @@ void StagedWrite::assign_request_date() {
 // An earlier announcement could pass a gateway's cursor before the owners show the staged write.
 void StagedWrite::observe_stage_response(const GroupRoute& route, SlotIndex slot,
                                          const PutWriteResponse& response) {
+  arrival_order_.add_stage_response(slot, response);
   if (has_tag()) return;
   dating_.add_response(response);
-  arrival_order_.add_stage_response(slot, response);
   if (!is_write_accepted(response) || !(route.counted_slots - staged_slots_).contains(slot)) return;
   staged_slots_.insert(slot);
   if (staged_slots_.size() == kAnnouncementQuorum) scope_.spawn(run_probe(probe_result_ = {}));

@@ -42,11 +42,15 @@ class StagedWrite : public ObjectWriter {
     kSaved,
   };
 
-  StagedWrite(ClusterConnection& connection, ObjectKey key, bool follows_base,
-              Requester* requester);
+  // `entry` describes the write to the queue of its key. A write with `shared_order` uses that
+  // instead, and does not leave it after a failure.
+  StagedWrite(ClusterConnection& connection, ObjectKey key, QueueEntry entry, Requester* requester,
+              ArrivalOrder* shared_order = nullptr);
 
   // Runs run_stage and then the commit, both under `route`. It is called again after a fence.
   virtual Task<Status> run_attempt(const GroupRoute& route) = 0;
+  // Requires: the write has a tag, and has failed with `error`.
+  virtual bool may_take_effect(const Error& error) const = 0;
 
   Task<Status> begin_under_active_placement();
   // Stages the record, also if it has no blobs, because the validation of cached versions relies on
@@ -61,7 +65,9 @@ class StagedWrite : public ObjectWriter {
   RecordTransfer transfer_{connection_};
   VersionDating dating_;
   Requester* requester_;  // May be null.
-  ArrivalOrder arrival_order_{connection_, record_, requester_};
+  ArrivalOrder own_order_;
+  ArrivalOrder& arrival_order_;
+  bool counts_as_arrival_ = true;
 
  private:
   bool should_renew_begin_epoch() const;

@@ -26,16 +26,17 @@ Task<Result<UploadId>> TwoRoundWrite::commit_new_upload(ObjectAttributes attribu
 
 Task<Status> TwoRoundWrite::run_attempt(const GroupRoute& route) {
   DODECA_CO_RETURN_IF_ERROR(co_await run_stage(route));
-  // The error of a cancellation promises that no owner has the commit.
-  if (phase_ == Phase::kTagged && requester_ != nullptr)
-    DODECA_CO_RETURN_IF_ERROR(co_await requester_->check_cancellation());
-  if (phase_ == Phase::kTagged && arrival_order_.needs_query()) {
-    const Result<ArrivalOrder::Position> position = co_await arrival_order_.find_position();
-    DODECA_CO_RETURN_IF_ERROR(position);
-    if (*position == ArrivalOrder::Position::kOverwritten)
-      co_return co_await finish_as_overwritten(route);
-  }
-  if (phase_ != Phase::kCommitting) {
+  if (phase_ == Phase::kCommitting) {
+    DODECA_CO_RETURN_IF_ERROR(co_await check_repeated_commit());
+  } else {
+    if (requester_ != nullptr) DODECA_CO_RETURN_IF_ERROR(co_await requester_->check_cancellation());
+    if (!arrival_order_.may_commit()) {
+      const Result<ArrivalOrder::Position> position =
+          co_await arrival_order_.find_position(/*is_cancellable=*/true);
+      DODECA_CO_RETURN_IF_ERROR(position);
+      if (*position == ArrivalOrder::Position::kOverwritten)
+        co_return co_await finish_as_overwritten(route);
+    }
     if (requester_ != nullptr) DODECA_CO_RETURN_IF_ERROR(requester_->check_label());
     label_version(*connection_.get_map(), record_.key, version_);
   }
@@ -53,9 +54,23 @@ Task<Status> TwoRoundWrite::run_attempt(const GroupRoute& route) {
   co_return Status{};
 }
 
+// An owner that has restarted would accept a commit that the others refuse as overtaken.
+Task<Status> TwoRoundWrite::check_repeated_commit() {
+  if (transfer_.highest_tag >= version_.tag || arrival_order_.may_commit()) co_return Status{};
+  const Result<ArrivalOrder::Position> position =
+      co_await arrival_order_.find_position(/*is_cancellable=*/false);
+  // kSuperseded would promise that the write has no effect.
+  if (has_error_code(position, ErrorCode::kSuperseded))
+    co_return make_error(ErrorCode::kUnavailable, "{}", position.error().message);
+  if (position == ArrivalOrder::Position::kOverwritten)
+    co_return make_error(ErrorCode::kUnavailable, "a later write has overtaken the commit");
+  co_return position.map([](ArrivalOrder::Position) {});
+}
+
 // The response promises that the older versions never return, so the later one must be saved first.
 Task<Status> TwoRoundWrite::finish_as_overwritten(const GroupRoute& route) {
   count_rare_path("delayed write counts as overwritten");
+  arrival_order_.leave_queue(/*may_take_effect=*/false);
   ReadContext context{connection_};
   auto latest = co_await read_highest_record(context, route, record_.key);
   DODECA_CO_RETURN_IF_ERROR(latest);

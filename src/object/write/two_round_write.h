@@ -8,7 +8,7 @@ namespace dodeca {
 class TwoRoundWrite final : public StagedWrite {
  public:
   TwoRoundWrite(ClusterConnection& connection, ObjectKey key, Requester* requester = nullptr)
-      : StagedWrite(connection, std::move(key), /*follows_base=*/false, requester) {}
+      : StagedWrite(connection, std::move(key), {.has_own_tag = true}, requester) {}
 
   // Writes the open record of a new upload of the key, not the key itself. Requires: nothing was
   // appended.
@@ -18,6 +18,11 @@ class TwoRoundWrite final : public StagedWrite {
 
  private:
   Task<Status> run_attempt(const GroupRoute& route) override;
+  bool may_take_effect(const Error& /*error*/) const override {
+    return phase_ == Phase::kCommitting;
+  }
+  // For the attempt after a fence. The commit of an earlier one may be on some owners.
+  Task<Status> check_repeated_commit();
   // Saves the version that has overwritten this write, and frees the stage.
   Task<Status> finish_as_overwritten(const GroupRoute& route);
 

@@ -4,11 +4,6 @@
 
 namespace dodeca {
 
-void VersionDating::add_proposal(const GroupRoute& route, const Version& version,
-                                 PutWriteRequest& stage) const {
-  if (!follows_base_) stage.proposal = compute_proposal(route, Tag(), version);
-}
-
 void VersionDating::add_response(const PutWriteResponse& response) {
   if (response.concurrent_proposal)
     concurrent_proposal_.merge_proposal(*response.concurrent_proposal);

@@ -11,16 +11,14 @@ class VersionDating {
   explicit VersionDating(bool follows_base) : follows_base_(follows_base) {}
 
   // `version` has the gateway's time.
-  void add_proposal(const GroupRoute& route, const Version& version, PutWriteRequest& stage) const;
+  TagProposal compute_proposal(const GroupRoute& route, const Tag& highest_tag,
+                               const Version& version) const;
   void add_response(const PutWriteResponse& response);
   // Gives `version` a tag above `highest_tag` and the concurrent proposals, and its date.
   void assign_tag(const GroupRoute& route, const WriteRecord& record, const Tag& highest_tag,
                   Version& version) const;
 
  private:
-  TagProposal compute_proposal(const GroupRoute& route, const Tag& highest_tag,
-                               const Version& version) const;
-
   bool follows_base_;
   TagProposal concurrent_proposal_;
 };

@@ -14,6 +14,8 @@ namespace {
 
 // The time in which the peers of a machine must notice that a fault has ended.
 constexpr Duration kRecoveryTime = 2s;
+// A younger write is merely slow, and must not fail because its key is contended.
+constexpr Duration kMinRefusedWriteAge = 1s;
 
 }  // namespace
 
@@ -54,7 +56,7 @@ void AvailabilityChecker::check_operation(const Operation& operation, const Stat
   cluster_.report.count_event("check: operation that must succeed");
   if (status) return;
   if (has_error_code(status, ErrorCode::kSuperseded) && operation.may_be_superseded &&
-      cluster_.simulator.get_time() - operation.start_time > kMaxPromptWriteAge) {
+      cluster_.simulator.get_time() - operation.start_time > kMinRefusedWriteAge) {
     cluster_.report.count_event("check: delayed write refused");
     return;
   }

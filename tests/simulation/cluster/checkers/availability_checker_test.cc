@@ -87,9 +87,9 @@ TEST_F(AvailabilityCheckerTest, OnlyADelayedWriteOfAContendedKeyMayBeSuperseded)
                               .may_be_superseded = may_be_superseded};
     return check_error(operation, ErrorCode::kSuperseded);
   };
-  EXPECT_EQ(check_refusal(1s, true), "");
-  EXPECT_THAT(check_refusal(1s, false), StartsWith("availability:"));
-  EXPECT_THAT(check_refusal(100ms, true), StartsWith("availability:"));
+  EXPECT_EQ(check_refusal(2s, true), "");
+  EXPECT_THAT(check_refusal(2s, false), StartsWith("availability:"));
+  EXPECT_THAT(check_refusal(900ms, true), StartsWith("availability:"));
 }
 
 }  // namespace

@@ -164,16 +164,25 @@ Task<> Workload::run_operation(Operation operation) {
   observer_(operation, status);
 }
 
+// A crashed gateway destroys it.
+class Workload::ActivityGuard {
+ public:
+  ActivityGuard(WriteActivity& activity, Simulator& simulator)
+      : activity_(activity), simulator_(simulator), guard_(activity.running_count) {}
+  ~ActivityGuard() { activity_.end_time = simulator_.get_time(); }
+
+ private:
+  WriteActivity& activity_;
+  Simulator& simulator_;
+  PendingGuard guard_;
+};
+
 Task<Status> Workload::run_tracked_write(Operation& operation) {
   WriteActivity& activity = write_activities_[operation.key_index];
-  const std::uint64_t earlier_success_count = activity.success_count;
-  ++activity.start_count;
+  const ActivityGuard guard(activity, cluster_.simulator);
   const Status status = co_await run_write(operation);
-  const WallTime time = get_cluster_time(*operation.gateway);
-  const Duration age = cluster_.simulator.get_time() - operation.start_time;
   operation.may_be_superseded =
-      activity.start_count > earlier_success_count + 1 || activity.max_time > time - age;
-  activity.record_end(status, std::max(time, operation.start_wall_time));
+      activity.running_count > 1 || activity.end_time > operation.start_time;
   co_return status;
 }
 
@@ -275,12 +284,9 @@ Task<> Workload::run_revision(Machine& gateway, int key_index, WriteRecord base)
     if (kind == RevisionKind::kMetadata) attributes.modification_time = get_cluster_time(gateway);
     return true;
   };
-  WriteActivity& activity = write_activities_[key_index];
-  ++activity.start_count;
-  const WallTime start_time = get_cluster_time(gateway);
+  const ActivityGuard activity(write_activities_[key_index], cluster_.simulator);
   const Status status =
       (co_await gateway.client->revise_version(base, kind, update)).map([](const auto&) {});
-  activity.record_end(status, std::max(start_time, get_cluster_time(gateway)));
   cluster_.report.count_event(status ? "operation: revision" : "operation: revision, failed");
 }
 

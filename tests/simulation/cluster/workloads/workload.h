@@ -42,7 +42,7 @@ struct Operation {
   ObjectKey key;
   TimePoint start_time;
   WallTime start_wall_time;  // On the gateway, so it is the timestamp of the write id.
-  // Set when a write ends: another write of its key was concurrent, or has a later date.
+  // Set when a write ends: another write of its key was concurrent.
   bool may_be_superseded = false;
 };
 
@@ -83,17 +83,12 @@ class Workload {
     std::uint64_t size = 0;
   };
 
-  // The writes and revisions of one key. One that has failed may take effect at any later time.
+  // The writes and revisions of one key.
   struct WriteActivity {
-    void record_end(const Status& status, WallTime time) {
-      if (status) ++success_count;
-      max_time = std::max(max_time, time);
-    }
-
-    std::uint64_t start_count = 0;
-    std::uint64_t success_count = 0;
-    WallTime max_time;  // On the clocks of their gateways.
+    int running_count = 0;
+    TimePoint end_time;  // The latest one, also by a crash.
   };
+  class ActivityGuard;
 
   void schedule_operation(Duration delay, const Operation& operation);
   void schedule_next_burst();

@@ -6,7 +6,6 @@
 #include "simulation/cluster/checkers/garbage_checker.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "simulation/cluster/harness/test_requester.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -151,9 +150,21 @@ TEST_F(VersionScenarioTest, RefusesNoChangeOfAVersionBesideWritesOfOthers) {
   while (statuses.size() < kChangeCount && gateway.process->get_time() < deadline)
     put_version(machine_);
   ASSERT_EQ(statuses.size(), kChangeCount);
-  EXPECT_KNOWN_BUG("G23", std::ranges::none_of(statuses, [](const Status& status) {
-                     return has_error_code(status, ErrorCode::kSuperseded);
-                   }));
+  for (const Status& status : statuses) EXPECT_TRUE(status) << status.error().message;
+}
+
+// All entries of a DeleteObjects have one arrival.
+TEST_F(VersionScenarioTest, SlowBatchRemovesEachVersionOfAName) {
+  std::vector ids = {put_version(machine_)};
+  enable_versioning();
+  for (int index = 0; index < 5; ++index) ids.push_back(put_version(machine_));
+  TestRequester requester(machine_.process->get_time());
+  cluster_.simulator.run_for(2s);
+  for (const VersionId& id : ids) {
+    const ObjectKey key = make_version_key(key_, id);
+    EXPECT_TRUE(run_task(versions_.remove_version(key, {}, {.requester = &requester})));
+    EXPECT_FALSE(has_version(id));
+  }
 }
 
 TEST_F(VersionScenarioTest, RejectedChangeOfAVersionFromBeforeTheVersioningLeavesNoRecord) {

@@ -2,6 +2,7 @@
 
 #include "object/multipart/multipart.h"
 #include "object/tails/linked_copy.h"
+#include "object/versioning/version_client.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "simulation/cluster/harness/test_requester.h"
 #include "support/known_bug.h"
@@ -19,14 +20,10 @@ struct Target {
   ObjectKey upload_key;
 };
 
-Task<Status> revise_label(ObjectClient& client, ObjectKey key, std::string label,
-                          Requester* requester) {
+Task<Status> revise_object(ObjectClient& client, ObjectKey key, AttributeUpdate update,
+                           Requester* requester) {
   const Result<WriteRecord> base = co_await client.get_record(std::move(key));
   DODECA_CO_RETURN_IF_ERROR(base);
-  const auto update = [&](ObjectAttributes& attributes) {
-    attributes.metadata["label"] = label;
-    return true;
-  };
   DODECA_CO_RETURN_IF_ERROR(
       co_await client.revise_version(*base, RevisionKind::kTags, update, requester));
   co_return Status{};
@@ -38,8 +35,19 @@ Task<Status> run_write(Machine& gateway, Target target, Kind kind, std::string l
   const ObjectAttributes attributes{.modification_time = gateway.process->get_wall_time(),
                                     .metadata = {{"label", label}}};
   if (kind == Kind::kDeletion) co_return co_await client.delete_object(target.key, {}, requester);
+  const auto set_label = [&](ObjectAttributes& object) {
+    object.metadata["label"] = label;
+    return true;
+  };
+  if (kind == Kind::kRevision &&
+      gateway.connection->get_map()->find_versioning(target.key.bucket)) {
+    VersionClient versions(*gateway.connection, client);
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await versions.revise_version(target.key, set_label, {.requester = requester}));
+    co_return Status{};
+  }
   if (kind == Kind::kRevision)
-    co_return co_await revise_label(client, target.key, label, requester);
+    co_return co_await revise_object(client, target.key, set_label, requester);
   if (kind == Kind::kCompletion) {
     const auto assemble = [&](const OpenUpload&) { return AssembledObject{{}, attributes}; };
     DODECA_CO_RETURN_IF_ERROR(
@@ -108,6 +116,38 @@ class DelayedWriteTest : public testing::Test {
     if (has_error_code(record, ErrorCode::kNotFound)) return "deleted";
     return record.value().version->attributes.metadata.at("label");
   }
+  void set_versioning(bool is_enabled) {
+    ASSERT_TRUE(run_task(versions_.set_versioning({cluster_.get_bucket(), is_enabled})));
+    cluster_.simulator.run_for(5s);
+  }
+  Status remove_version(const VersionId& id) {
+    TestRequester requester(operator_.process->get_time());
+    return run_task(versions_.remove_version(make_version_key(target_.key, id), {},
+                                             {.requester = &requester}))
+        .map([](const auto&) {});
+  }
+  void shift_all_clocks(Duration change) {
+    for (Machine* machine : cluster_.list_machines()) machine->process->shift_wall_clock(change);
+  }
+  // Starts a PUT that gateway_ has staged, and whose commit waits for the end of partition_.
+  void start_put_without_commit() {
+    receive_request();
+    // The check is the last step before the commit.
+    requester_.is_abandoned = [this] {
+      partition_ = cluster_.add_partition({{&gateway_}, cluster_.get_nodes()});
+      return false;
+    };
+    start_delayed_write(Kind::kPut);
+    ASSERT_TRUE(cluster_.simulator.run_until([&] { return requester_.check_count == 1; }, 5s));
+    requester_.is_abandoned = nullptr;
+    cluster_.simulator.run_for(kMaxPromptWriteAge + 50ms);
+  }
+  std::string read_label_after_partition() {
+    cluster_.remove_partition(partition_);
+    std::ignore = finish_delayed_write();
+    cluster_.wait_until([&] { return read_label() != "later"; }, 1min);
+    return read_label();
+  }
   void restart_owners() {
     for (Machine* node : cluster_.get_nodes()) {
       cluster_.crash_machine(*node, CrashMode::kKill);
@@ -136,6 +176,8 @@ class DelayedWriteTest : public testing::Test {
   ScriptedCluster cluster_{{.group_count = 1, .cache_bytes = 1 << 20}};
   Machine& gateway_ = *cluster_.get_gateways()[1];
   Machine& operator_ = cluster_.get_operator();
+  VersionClient& versions_ = operator_.process->adopt_object(
+      std::make_unique<VersionClient>(*operator_.connection, *operator_.client));
   Target target_;
   int target_count_ = 0;
   TestRequester requester_;
@@ -269,7 +311,7 @@ TEST_F(DelayedWriteTest, SupersedesAnEarlierVersionThatTwoOwnersReceiveLate) {
 
 TEST_F(DelayedWriteTest, IsNotAcknowledgedWithoutEffectIfItsArrivalIsUncertain) {
   receive_request();
-  cluster_.simulator.run_for(100ms);
+  cluster_.simulator.run_for(kMaxPromptWriteAge + 10ms);
   ASSERT_TRUE(write_promptly(Kind::kPut, "other"));
   requester_.arrival.max_time = gateway_.process->get_time();
   cluster_.simulator.run_for(2s);
@@ -307,13 +349,15 @@ TEST_F(DelayedWriteTest, WaitsForALaterWriteThatIsOnlyStaged) {
 
 TEST_F(DelayedWriteTest, RepeatsAQueryThatAPartitionHasHeld) {
   receive_request();
-  cluster_.simulator.run_for(300ms);
+  // Only after a slow stage does the write ask again.
+  for (Machine* node : cluster_.get_nodes()) node->disk->get_options().latency = {300ms, 300ms};
   requester_.is_abandoned = [this] {
     partition_ = cluster_.add_partition({{&gateway_}, cluster_.get_nodes()});
     return false;
   };
   start_delayed_write(Kind::kPut);
-  cluster_.simulator.run_for(100ms);
+  ASSERT_TRUE(cluster_.simulator.run_until([&] { return requester_.check_count == 1; }, 5s));
+  for (Machine* node : cluster_.get_nodes()) node->disk->get_options().latency = {};
   ASSERT_TRUE(write_promptly(Kind::kConditionalPut, "later"));
   cluster_.simulator.run_for(1s);
   cluster_.remove_partition(partition_);
@@ -321,16 +365,104 @@ TEST_F(DelayedWriteTest, RepeatsAQueryThatAPartitionHasHeld) {
   EXPECT_EQ(read_label(), "later");
 }
 
-TEST_F(DelayedWriteTest, IsJudgedByDatesIfTheOwnersHaveRestarted) {
-  gateway_.process->shift_wall_clock(-1min);
+// Dates count only if they are too far from the arrival for any wrong clock.
+TEST_F(DelayedWriteTest, IsRefusedByOwnersThatHaveRestartedUnlessTheKeyIsOld) {
   for (const std::optional<Kind> later_kind :
        {std::optional<Kind>(), {Kind::kPut}, {Kind::kRevision}}) {
+    shift_all_clocks(-1h);
+    ASSERT_TRUE(write_promptly(Kind::kPart, "corrects the clock"));
+    create_target();
+    shift_all_clocks(1h);
     receive_request();
     cluster_.simulator.run_for(1s);
     if (later_kind) ASSERT_TRUE(write_promptly(*later_kind, "later"));
     restart_owners();
     EXPECT_EQ(run_delayed_write(Kind::kPut).has_value(), !later_kind);
     EXPECT_EQ(read_label(), later_kind ? "later" : "delayed");
+  }
+}
+
+TEST_F(DelayedWriteTest, DoesNotUndoALaterWriteOverASlowLink) {
+  ASSERT_TRUE(run_delayed_write(Kind::kPut));
+  cluster_.simulator.get_network().set_host_delay(gateway_.address.host, 450ms);
+  cluster_.simulator.run_for(2s);
+  receive_request();
+  start_delayed_write(Kind::kPut);
+  cluster_.simulator.run_for(300ms);
+  ASSERT_TRUE(write_promptly(Kind::kPut, "later"));
+  std::ignore = finish_delayed_write();
+  EXPECT_EQ(read_label(), "later");
+  receive_request();
+  EXPECT_TRUE(run_delayed_write(Kind::kPut));
+  EXPECT_EQ(read_label(), "delayed");
+}
+
+TEST_F(DelayedWriteTest, DoesNotUndoTheRemovalOfAnAbsentNullVersion) {
+  set_versioning(true);
+  set_versioning(false);
+  ASSERT_TRUE(remove_version(kNullVersionId));
+  receive_request();
+  cluster_.simulator.run_for(500ms);
+  ASSERT_TRUE(remove_version(kNullVersionId));
+  EXPECT_TRUE(has_error_code(run_delayed_write(Kind::kPut), ErrorCode::kSuperseded));
+  EXPECT_EQ(read_label(), "deleted");
+
+  start_put_without_commit();
+  ASSERT_TRUE(remove_version(kNullVersionId));
+  EXPECT_EQ(read_label_after_partition(), "deleted");
+}
+
+// Both writes then derive their counters from that tag, and the first has the later write id.
+TEST_F(DelayedWriteTest, CommitInTransitDoesNotUndoALaterPutOfAKeyWhoseTagIsAhead) {
+  gateway_.process->shift_wall_clock(-1min + 450ms);
+  for (const bool restarts_owners : {false, true}) {
+    shift_all_clocks(1min);
+    ASSERT_TRUE(write_promptly(Kind::kPut, "ahead"));
+    shift_all_clocks(-1min);
+    ASSERT_TRUE(write_promptly(Kind::kPart, "corrects the clock"));
+    start_put_without_commit();
+    if (restarts_owners) restart_owners();
+    ASSERT_TRUE(write_promptly(Kind::kPut, "later"));
+    EXPECT_EQ(read_label_after_partition(), "later");
+  }
+}
+
+TEST_F(DelayedWriteTest, CommitThatAFenceRepeatsDoesNotUndoALaterConditionalWrite) {
+  start_put_without_commit();
+  ASSERT_TRUE(write_promptly(Kind::kConditionalPut, "later"));
+  cluster_.crash_machine(*cluster_.get_nodes()[0], CrashMode::kKill);
+  cluster_.start_machine(*cluster_.get_nodes()[0]);
+  cluster_.simulator.run_for(1s);
+  EXPECT_EQ(read_label_after_partition(), "later");
+}
+
+TEST_F(DelayedWriteTest, CommitInTransitDoesNotPassAConditionalWriteAfterARemovedVersion) {
+  set_versioning(true);
+  start_put_without_commit();
+  cluster_.simulator.run_for(1s);
+  ASSERT_TRUE(write_promptly(Kind::kPut, "removed"));
+  const WriteRecord removed = run_task(operator_.client->get_record(target_.key)).value();
+  ASSERT_TRUE(remove_version(get_version_id(*removed.version->extension)));
+  ASSERT_TRUE(write_promptly(Kind::kConditionalPut, "later"));
+  EXPECT_EQ(read_label_after_partition(), "later");
+}
+
+// A read of 8 owners can miss the commit of a gateway that has crashed between its sends.
+TEST_F(DelayedWriteTest, CommitOnOneReachableOwnerDoesNotUndoALaterConditionalWrite) {
+  for (const Machine* holder : cluster_.get_nodes()) {
+    create_target();
+    receive_request();
+    requester_.is_abandoned = [&] {
+      MachineList others = cluster_.get_nodes();
+      std::erase(others, holder);
+      partition_ = cluster_.add_partition({{&gateway_}, others});
+      return false;
+    };
+    start_delayed_write(Kind::kPut);
+    cluster_.simulator.run_for(kMaxPromptWriteAge + 50ms);
+    ASSERT_TRUE(write_promptly(Kind::kConditionalPut, "later"));
+    requester_.is_abandoned = nullptr;
+    ASSERT_EQ(read_label_after_partition(), "later") << holder->name;
   }
 }
 
@@ -363,9 +495,7 @@ class ContendedKeyTest : public DelayedWriteTest {
     while (gateway.process->get_time() < end_time) {
       TestRequester requester(gateway.process->get_time());
       const Status status = co_await run_write(gateway, target_, kind, "label", &requester);
-      EXPECT_TRUE(status || has_error_code(status, ErrorCode::kSuperseded) ||
-                  kind == Kind::kRevision);
-      (kind == Kind::kRevision ? revision_refusal_count_ : refusal_count_) += status ? 0 : 1;
+      if (!status) ++error_counts_[status.error().message];
       max_duration_ =
           std::max(max_duration_, gateway.process->get_time() - requester.arrival.max_time);
     }
@@ -373,21 +503,33 @@ class ContendedKeyTest : public DelayedWriteTest {
   }
 
   Duration max_duration_{};
-  int refusal_count_ = 0;
-  int revision_refusal_count_ = 0;
+  std::map<std::string, int> error_counts_;
   int finished_count_ = 0;
 };
 
 TEST_F(ContendedKeyTest, RefusesNoOrderedWrite) {
   run_writers([](int index) { return index % 8 == 0 ? Kind::kRevision : Kind::kConditionalPut; });
-  EXPECT_EQ(refusal_count_, 0);
-  EXPECT_KNOWN_BUG("M37", revision_refusal_count_ == 0);
+  EXPECT_THAT(error_counts_, testing::IsEmpty());
   EXPECT_GT(max_duration_, 1s);
 }
 
 TEST_F(ContendedKeyTest, RefusesNoOrderedWriteBesideAnUnconditionalWriter) {
   run_writers([](int index) { return index == 0 ? Kind::kPut : Kind::kConditionalPut; });
-  EXPECT_KNOWN_BUG("M37", refusal_count_ == 0);
+  EXPECT_THAT(error_counts_, testing::IsEmpty());
+}
+
+TEST_F(ContendedKeyTest, RefusesNoWriteOfAVersionedName) {
+  set_versioning(true);
+  run_writers([](int index) {
+    return std::array{Kind::kPut, Kind::kConditionalPut, Kind::kRevision}[index % 3];
+  });
+  EXPECT_THAT(error_counts_, testing::IsEmpty());
+}
+
+TEST_F(ContendedKeyTest, RefusesNoPutOnSlowDisks) {
+  for (Machine* node : cluster_.get_nodes()) node->disk->get_options().latency = {300ms, 400ms};
+  run_writers([](int /*index*/) { return Kind::kPut; });
+  EXPECT_THAT(error_counts_, testing::IsEmpty());
 }
 
 TEST_F(DelayedWriteTest, CommitInTransitDoesNotUndoALaterConditionalWrite) {
@@ -450,10 +592,7 @@ class UnreachableCommitTest : public DelayedWriteTest {
     cluster_.simulator.run_for(1s);
     requester_.is_abandoned = nullptr;
     EXPECT_TRUE(write_promptly(later_kind, "later"));
-    cluster_.remove_partition(partition_);
-    std::ignore = finish_delayed_write();
-    cluster_.wait_until([&] { return read_label() != "later"; }, 1min);
-    return read_label();
+    return read_label_after_partition();
   }
 };
 

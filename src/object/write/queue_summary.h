@@ -1,0 +1,61 @@
+#pragma once
+
+#include "cluster/cluster_connection.h"
+#include "protocol/node_protocol.h"
+
+namespace dodeca {
+
+// What the responses to the last stage or query of a write say about the queue of its key.
+class QueueSummary {
+ public:
+  explicit QueueSummary(ClusterConnection& connection) : connection_(connection) {}
+
+  // The write's request arrived at `arrival_time`.
+  void begin_round(TimePoint arrival_time, Epoch changed_epoch);
+  // Both require a synced owner. The request may have arrived up to `arrival_error` later.
+  void add_stage_response(SlotIndex slot, const PutWriteResponse& response);
+  void add_query_response(SlotIndex slot, const GetTagResponse& response, const QueueEntry& entry,
+                          Duration arrival_error);
+
+  TimePoint get_start_time() const { return round_.start_time; }
+  // Returns the number of running writes for which the write must wait.
+  int count_predecessors() const;
+  // For these two, see QueueState.
+  bool has_stalled_predecessor() const;
+  bool has_pending_write() const;
+  // Returns whether every write that arrived kMaxPromptWriteAge later has seen the ticket.
+  bool excludes_later_write(bool ignores_tag_revisions) const;
+  // Returns whether faster responses could not have changed that result.
+  bool is_conclusive(bool ignores_tag_revisions) const;
+  // Returns whether an unconditional write may directly precede a version from after its arrival.
+  bool is_overwritten() const;
+
+ private:
+  // Indexed by ignores_tag_revisions.
+  using SlotSets = std::array<SlotSet, 2>;
+  struct Round {
+    TimePoint start_time;
+    SlotSet answered_slots;
+    SlotSets inconclusive_slots;
+    SlotSet preceded_slots;
+    SlotSet stalled_slots;
+    SlotSet pending_slots;
+    SlotSet overwritten_slots;
+    SlotSet superseded_slots;
+    std::uint32_t max_predecessor_count = 0;
+  };
+
+  void add_state(SlotIndex slot, const QueueState& state, const std::optional<Tag>& highest_tag);
+  // Returns whether the dates of the key rule out a version from `margin` before the arrival on.
+  bool is_version_older(const std::optional<Tag>& highest_tag, Duration margin) const;
+
+  ClusterConnection& connection_;
+  TimePoint arrival_time_;
+  Epoch changed_epoch_ = 0;
+  Round round_;
+  // An owner's proof holds for as long as it reports the same QueueState::ticket_number.
+  SlotSets proving_slots_;
+  std::array<std::uint64_t, kSlotCount> ticket_numbers_{};
+};
+
+}  // namespace dodeca
