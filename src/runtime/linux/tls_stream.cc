@@ -91,8 +91,10 @@ std::string take_ssl_error() {
 class TlsStream final : public Stream {
  public:
   TlsStream(Runtime& runtime, ReceiveBuffer& receive_buffer, std::unique_ptr<Stream> transport,
-            TlsRole role, SSL_CTX* context, std::string_view preshared_key)
+            TlsRole role, SSL_CTX* context, std::string_view preshared_key,
+            std::shared_ptr<Semaphore> handshake_turns = nullptr)
       : runtime_(runtime),
+        handshake_turns_(std::move(handshake_turns)),
         receive_buffer_(receive_buffer),
         transport_(std::move(transport)),
         uses_preshared_key_(!preshared_key.empty()) {
@@ -214,6 +216,10 @@ class TlsStream final : public Stream {
         co_return make_tls_error(ErrorCode::kUnavailable, "closed during the handshake");
       }
       state_.input = std::move(*ciphertext);
+      if (handshake_turns_) {
+        const Semaphore::Permit turn = co_await handshake_turns_->acquire();
+        co_await runtime_.yield_to_event_loop();
+      }
     }
   }
 
@@ -292,6 +298,7 @@ class TlsStream final : public Stream {
   }
 
   Runtime& runtime_;
+  std::shared_ptr<Semaphore> handshake_turns_;  // May be null.
   ReceiveBuffer& receive_buffer_;
   std::unique_ptr<Stream> transport_;
   bool uses_preshared_key_;
@@ -304,6 +311,9 @@ class TlsStream final : public Stream {
   bool is_handshaking_ = false;
   Notifier handshake_released_;
 };
+
+// Anybody can make a step cost a signature, during which the established connections wait.
+constexpr std::size_t kHandshakeStepsPerIteration = 8;
 
 class TlsListener final : public Listener {
  public:
@@ -319,7 +329,7 @@ class TlsListener final : public Listener {
     std::string proxied_host = (*transport)->proxied_host;
     auto stream = std::make_unique<TlsStream>(
         runtime_, receive_buffer, std::move(*transport), TlsRole::kServer,
-        certificate_->get_context(runtime_.get_time()).get(), "");
+        certificate_->get_context(runtime_.get_time()).get(), "", handshake_turns_);
     stream->proxied_host = std::move(proxied_host);
     co_return stream;
   }
@@ -330,6 +340,8 @@ class TlsListener final : public Listener {
   Runtime& runtime_;
   std::unique_ptr<Listener> listener_;
   std::shared_ptr<ServerCertificate> certificate_;
+  std::shared_ptr<Semaphore> handshake_turns_ =
+      std::make_shared<Semaphore>(kHandshakeStepsPerIteration);
 };
 
 }  // namespace

@@ -9,6 +9,9 @@
 
 #include "config/files.h"
 #include "local/self_signed_certificate.h"
+#include "runtime/linux/linux_runtime.h"
+#include "runtime/linux/tls_stream.h"
+#include "runtime/synchronization.h"
 #include "scratch_directory.h"
 
 namespace dodeca {
@@ -76,6 +79,40 @@ TEST_F(ServerCertificateTest, ValidCertificateIsNotReplacedByAnExpiredOrFutureOn
   EXPECT_EQ(certificate->get_context(TimePoint(6s)), valid_context);
   write_certificate(path, -1h, 3h);
   EXPECT_NE(certificate->get_context(TimePoint(8s)), valid_context);
+}
+
+Task<> count_failed_handshake(std::unique_ptr<Stream> stream, int& count) {
+  EXPECT_FALSE(co_await stream->read(kNoDeadline));
+  ++count;
+}
+
+TEST_F(ServerCertificateTest, BurstOfHandshakesLeavesTheEventLoopToOthers) {
+  constexpr int kConnectionCount = 64;
+  const std::filesystem::path path = directory_ / "certificate.pem";
+  write_certificate(path, -1h, 1h);
+  const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create({});
+  Network& network = runtime->get_network();
+  const auto listener = create_tls_listener(*runtime, network.listen({0x7f000001, 0}, {}).value(),
+                                            ServerCertificate::load(path, path).value());
+  std::vector<std::unique_ptr<Stream>> clients;
+  std::vector<std::unique_ptr<Stream>> servers;
+  while (clients.size() < kConnectionCount) {
+    clients.push_back(
+        runtime->run_task(network.connect(listener->get_address(), 0, {}, kNoDeadline)).value());
+    ASSERT_TRUE(runtime->run_task(clients.back()->write({Buffer("no TLS record")}, kNoDeadline)));
+    servers.push_back(runtime->run_task(listener->accept()).value());
+  }
+  int finished_count = 0;
+  const auto run_iterations = [&]() -> Task<> {
+    TaskScope scope;
+    for (auto& server : servers)
+      scope.spawn(count_failed_handshake(std::move(server), finished_count));
+    for (int previous_count = 0; previous_count < kConnectionCount;) {
+      co_await runtime->yield_to_event_loop();
+      EXPECT_LE(finished_count - std::exchange(previous_count, finished_count), 16);
+    }
+  };
+  runtime->run_task(run_iterations());
 }
 
 class CertificateChainTest : public ScratchDirectoryTest {
