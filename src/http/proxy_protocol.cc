@@ -18,6 +18,8 @@ constexpr std::size_t kMinVersion1Size = "PROXY UNKNOWN\r\n"sv.size();
 constexpr std::size_t kMaxVersion1Size = 107;
 constexpr std::size_t kMaxPendingCount = 256;
 constexpr Duration kHeaderTimeout = 10s;
+// Applies while no further connection can be accepted. It covers one retransmission.
+constexpr Duration kOverloadHeaderTimeout = 300ms;
 constexpr Duration kMinLogInterval = 10s;
 
 Failure make_header_error() {
@@ -117,7 +119,12 @@ class ProxyListener final : public Listener {
       if (header->client) stream.proxied_host = format_ip_address(*header->client);
       if (header->missing_size == 0) co_return {};
       const Buffer destination = Buffer::allocate(header->missing_size);
-      const Result<Buffer> input = co_await stream.read_into(destination, deadline);
+      const Result<Buffer> input = co_await stream.read_into(
+          destination, std::min(deadline, runtime_.get_time() + kOverloadHeaderTimeout));
+      if (has_error_code(input, ErrorCode::kTimeout) && runtime_.get_time() < deadline &&
+          permits_.try_acquire()) {
+        continue;
+      }
       DODECA_CO_RETURN_IF_ERROR(input);
       if (input->empty()) co_return make_error(ErrorCode::kUnavailable, "the proxy has closed");
       bytes += input->get_view();

@@ -42,6 +42,33 @@ TEST(ProxyProtocolTest, ReadsExactlyTheHeader) {
     EXPECT_EQ(read_header(bytes), expected_result) << escape_unprintable(bytes);
 }
 
+using ProxyListenerTest = GatewayFixture;
+
+TEST_F(ProxyListenerTest, SilentConnectionsMakeWayOnlyAtTheLimit) {
+  const Address address{make_host(1), 9001};
+  const HttpServer server(
+      server_process_,
+      create_proxy_listener(server_process_, *server_process_.get_network().listen(address, {}),
+                            {{make_ip_address({make_host(2)}), 32}}),
+      service_, 1000);
+  // A simulated read cannot be limited to the header, so the request follows it later.
+  const auto request_listing = [&](TestConnection& connection) {
+    EXPECT_TRUE(connection.send_bytes("PROXY UNKNOWN\r\n"));
+    simulator_.run_for(1s);
+    EXPECT_TRUE(connection.send_bytes(format_request({"GET", "/bucket"})));
+    return connection.read_response().status;
+  };
+  TestConnection slow_connection(simulator_, client_process_, address);
+  simulator_.run_for(5s);
+  EXPECT_EQ(request_listing(slow_connection), 200);
+
+  const TimePoint start_time = simulator_.get_time();
+  std::deque<TestConnection> connections;
+  while (connections.size() < 300) connections.emplace_back(simulator_, client_process_, address);
+  EXPECT_EQ(request_listing(connections.back()), 200);
+  EXPECT_LT(simulator_.get_time() - start_time, 3s);
+}
+
 using ForwardedForTest = GatewayFixture;
 
 TEST_F(ForwardedForTest, OnlyTheEntriesOfTrustedProxiesCount) {
