@@ -61,13 +61,18 @@ def test_restore_undoes_a_mistaken_sync(shared_cluster: ObservedCluster) -> None
     assert "suspended" in shared_cluster.run_command(*restore, check=False).stderr
 
 
-def test_restored_version_inherits_no_public_acl(shared_cluster: ObservedCluster) -> None:
+def test_restore_keeps_a_public_acl_only_if_the_key_still_has_it(
+    shared_cluster: ObservedCluster,
+) -> None:
     client = create_boto_client(shared_cluster.read_description())
     bucket = create_versioned_bucket(client)
-    put_version(client, bucket, "key", b"old", ACL="public-read")
+    acls = ("private", "public-read")
+    for acl in acls:
+        put_version(client, bucket, acl, b"old", ACL="public-read")
     restore = ("bucket", "restore", bucket, f"--to={finish_second()}")
-    put_version(client, bucket, "key", b"new")
-    assert shared_cluster.query_json(*restore)["restored_count"] == 1
-    grants = client.get_object_acl(Bucket=bucket, Key="key")["Grants"]
-    assert [grant["Permission"] for grant in grants] == ["FULL_CONTROL"]
-    assert shared_cluster.query_json(*restore)["unchanged_count"] == 1
+    for acl in acls:
+        put_version(client, bucket, acl, b"new", ACL=acl)
+    assert shared_cluster.query_json(*restore)["restored_count"] == 2
+    grants = [client.get_object_acl(Bucket=bucket, Key=acl)["Grants"] for acl in acls]
+    assert [key_grants[0]["Permission"] for key_grants in grants] == ["FULL_CONTROL", "READ"]
+    assert shared_cluster.query_json(*restore)["unchanged_count"] == 2

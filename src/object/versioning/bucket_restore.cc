@@ -5,10 +5,18 @@
 namespace dodeca {
 namespace {
 
+using Metadata = decltype(ObjectAttributes::metadata);
+
 constexpr int kConcurrentKeyCount = 32;
 
 bool is_object(const std::optional<ListEntry>& entry) {
   return entry && !entry->extension->is_delete_marker;
+}
+
+// A restore must not publish a key that has been made private, or deleted, since.
+void remove_revoked_acl(const Metadata& present_metadata, Metadata& metadata) {
+  const auto acl = metadata.find(kAclField);
+  if (acl != metadata.end() && std::ranges::count(present_metadata, *acl) == 0) metadata.erase(acl);
 }
 
 }  // namespace
@@ -63,16 +71,13 @@ Task<Result<RestoreOutcome>> BucketRestore::restore_key(const KeyPlan& plan) {
   Result<WriteRecord> source = WriteRecord{.key = {options_.bucket, latest.name}};
   if (is_object(plan.source)) source = co_await objects_->get_record(make_key(*plan.source));
   DODECA_CO_RETURN_IF_ERROR(source);
-  // The key may have been made private since, or its bucket may block public ACLs.
-  const auto original_metadata = source->version.value_or(Version()).attributes.metadata;
-  if (source->version) source->version->attributes.metadata.erase(kAclField);
   const auto head = co_await objects_->get_highest_version({options_.bucket, latest.name});
   DODECA_CO_RETURN_IF_ERROR(head);
   if (!*head || is_changed(**head, plan)) co_return RestoreOutcome::kSkipped;
   const auto& metadata = (*head)->attributes.metadata;
+  if (source->version) remove_revoked_acl(metadata, source->version->attributes.metadata);
   if (exists && source->version && latest.etag == plan.source->etag &&
-      latest.size == plan.source->size &&
-      (metadata == original_metadata || metadata == source->version->attributes.metadata)) {
+      latest.size == plan.source->size && metadata == source->version->attributes.metadata) {
     co_return RestoreOutcome::kUnchanged;
   }
   const RestoreOutcome outcome =
