@@ -3,12 +3,6 @@
 namespace dodeca {
 namespace {
 
-std::size_t get_configuration_size(const BucketConfiguration& configuration) {
-  std::size_t size = 0;
-  for (const auto& [name, document] : configuration) size += name.size() + document.size();
-  return size;
-}
-
 // `configuration` replaces the one with `id`.
 Status check_size_limits(const BucketConfiguration& configuration, ConfigurationId id,
                          const BucketConfigurations& configurations) {
@@ -25,6 +19,12 @@ Status check_size_limits(const BucketConfiguration& configuration, Configuration
 }
 
 }  // namespace
+
+std::size_t get_configuration_size(const BucketConfiguration& configuration) {
+  std::size_t size = 0;
+  for (const auto& [name, document] : configuration) size += name.size() + document.size();
+  return size;
+}
 
 Status apply_section_change(const SectionChange& change, ClusterMap& map,
                             BucketConfigurations& configurations) {

@@ -50,6 +50,9 @@ struct SectionChange {
 inline constexpr std::size_t kMaxConfigurationSize = 256 << 10;
 inline constexpr std::size_t kMaxTotalConfigurationSize = 8 << 20;
 
+// Returns the size to which those limits apply.
+std::size_t get_configuration_size(const BucketConfiguration& configuration);
+
 // Gives the bucket the revision map.epoch, unless `change` has no effect. Returns kNotFound unless
 // the bucket has that name and id, and kInvalidArgument above a size limit.
 Status apply_section_change(const SectionChange& change, ClusterMap& map,

@@ -1,6 +1,7 @@
 #include "map/identity_change.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <cctype>
 
 namespace dodeca {
@@ -45,8 +46,21 @@ Status validate_identity_name(std::string_view parameter, std::string_view name)
                     parameter, name, kMaxNameSize);
 }
 
+std::optional<std::string> find_identity_ignoring_case(std::string_view name,
+                                                       const ClusterMap& map) {
+  for (const auto& [other_name, identity] : map.identities) {
+    if (boost::iequals(name, other_name)) return other_name;
+  }
+  return std::nullopt;
+}
+
 Status check_identity_limits(const IdentityChange& change, const ClusterMap& map) {
   if (!change.value) return {};
+  if (!map.identities.contains(change.name)) {
+    if (const auto name = find_identity_ignoring_case(change.name, map))
+      return make_error(ErrorCode::kAlreadyExists, "{} differs from {} only in case", change.name,
+                        *name);
+  }
   if (map.identities.size() >= kMaxIdentityCount && !map.identities.contains(change.name)) {
     return make_error(ErrorCode::kInvalidArgument, "the cluster has max_count={} users and roles",
                       kMaxIdentityCount);
@@ -61,6 +75,14 @@ Status check_identity_limits(const IdentityChange& change, const ClusterMap& map
                     "the policies of {} would have size={}, which must be at most {}, and those of "
                     "all users and roles size={}, which must be at most {}",
                     change.name, size, kMaxIdentitySize, total_size, kMaxTotalSize);
+}
+
+Status check_user_key_count(std::string_view user, std::uint32_t max_key_count,
+                            const ClusterMap& map) {
+  const auto get_user = [](const auto& entry) { return std::string_view(entry.second.user); };
+  if (std::ranges::count(map.access_keys, user, get_user) < max_key_count) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "user={} has max_key_count={} keys", user,
+                    max_key_count);
 }
 
 Status apply_identity_change(const IdentityChange& change, WallTime time, ClusterMap& map) {

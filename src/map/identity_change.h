@@ -41,8 +41,15 @@ struct IdentityChange {
 
 // Accepts the names of users, roles, policies and sessions that AWS accepts.
 Status validate_identity_name(std::string_view parameter, std::string_view name);
-// Returns kInvalidArgument if `change` would exceed a size limit in `map`.
+// Returns the name of an identity that equals `name`, as IAM compares them.
+std::optional<std::string> find_identity_ignoring_case(std::string_view name,
+                                                       const ClusterMap& map);
+// Returns kInvalidArgument if `change` would exceed a size limit in `map`, and kAlreadyExists if it
+// would add a name that differs from another only in case.
 Status check_identity_limits(const IdentityChange& change, const ClusterMap& map);
+// Returns kFailedPrecondition if `user` has `max_key_count` keys.
+Status check_user_key_count(std::string_view user, std::uint32_t max_key_count,
+                            const ClusterMap& map);
 // Succeeds if `change` has already taken effect. Returns kAlreadyExists if the identity differs
 // from its base, and kFailedPrecondition for the deletion of a user that has a key.
 Status apply_identity_change(const IdentityChange& change, WallTime time, ClusterMap& map);

@@ -572,6 +572,8 @@ struct CreateKeyRequest {
   // From kFeatureVersion4. An older leader would ignore them.
   std::string user;
   std::optional<WallTime> expiry_time;
+  // Unless it is 0, a user with this many keys gets kFailedPrecondition. Release 0.4.0 ignores it.
+  std::uint32_t max_user_key_count = 0;
 };
 
 // Returns kAlreadyExists if the id belongs to a key with another secret or scope.

@@ -4,12 +4,19 @@
 
 #include "common/log.h"
 #include "map/key_scope.h"
+#include "monitor/services/owner_share.h"
 
 namespace dodeca {
 namespace {
 
 // Leaves the rest of a gateway's timeout for the commit.
 constexpr Duration kMaxQueueDelay = 2s;
+
+Failure make_queue_error() {
+  return make_error(ErrorCode::kOverloaded,
+                    "other changes delayed this one beyond max_queue_delay={}s",
+                    kMaxQueueDelay / 1s);
+}
 
 // Returns 160 random bits as 40 hexadecimal digits, the length of an AWS secret key.
 std::string generate_secret(Runtime& runtime) {
@@ -41,12 +48,18 @@ Task<Result<Epoch>> CatalogService::commit_catalog_command(Command command, Chan
   const TimePoint deadline = context_.get_time() + kMaxQueueDelay;
   DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_confirmation());
   const Semaphore::Permit permit = co_await command_permits_.acquire();
-  if (may_refuse && context_.get_time() > deadline) {
-    co_return make_error(ErrorCode::kOverloaded,
-                         "other changes delayed this one beyond max_queue_delay={}s",
-                         kMaxQueueDelay / 1s);
-  }
+  if (may_refuse && context_.get_time() > deadline) co_return make_queue_error();
+  DODECA_CO_RETURN_IF_ERROR(check_owner_share(command, context_.state));
   co_return co_await context_.commit_command(std::move(command), std::move(origin));
+}
+
+Task<Result<Epoch>> CatalogService::commit_limited_command(Command command, ChangeOrigin origin,
+                                                           std::function<Status()> check_limits) {
+  const TimePoint deadline = context_.get_time() + kMaxQueueDelay;
+  const Semaphore::Permit permit = co_await limited_command_mutex_.acquire();
+  DODECA_CO_RETURN_IF_ERROR(check_limits());
+  if (context_.get_time() > deadline) co_return make_queue_error();
+  co_return co_await commit_catalog_command(std::move(command), std::move(origin));
 }
 
 Task<Result<EpochResponse>> CatalogService::handle_request(CreateBucketRequest request) {
@@ -145,18 +158,26 @@ Task<Result<EpochResponse>> CatalogService::handle_request(ChangeIdentityRequest
   DODECA_CO_RETURN_IF_ERROR(
       arrivals_.admit_change(request.change.name, arrival, context_.segment_id));
   const bool is_creation = request.change.base_revision == 0 && request.change.value;
-  const Result<Epoch> epoch = co_await commit_catalog_command(
-      command::ChangeIdentity{std::move(request.change)}, request.origin);
+  const Result<Epoch> epoch = co_await commit_limited_command(
+      command::ChangeIdentity{request.change}, request.origin,
+      [&] { return check_identity_limits(request.change, context_.map); });
   DODECA_CO_RETURN_IF_ERROR(epoch);
   if (!is_creation) DODECA_CO_RETURN_IF_ERROR(co_await verifier_.persist_map_on_nodes());
   co_return EpochResponse{*epoch};
 }
 
-Task<Result<Epoch>> CatalogService::commit_key(command::CreateKey command, ChangeOrigin origin) {
+Task<Result<Epoch>> CatalogService::commit_key(command::CreateKey command, ChangeOrigin origin,
+                                               std::uint32_t max_user_key_count) {
   DODECA_CO_RETURN_IF_ERROR(validate_key_scope(command.scope));
   if (!command.user.empty() || command.expiry_time)
     DODECA_CO_RETURN_IF_ERROR(check_identity_support(context_.map));
   if (!command.user.empty()) command.session_secret = generate_secret(context_.runtime);
+  if (max_user_key_count > 0) {
+    co_return co_await commit_limited_command(command, std::move(origin), [&]() -> Status {
+      if (context_.map.access_keys.contains(command.access_key)) return {};
+      return check_user_key_count(command.user, max_user_key_count, context_.map);
+    });
+  }
   co_return co_await commit_catalog_command(std::move(command), std::move(origin),
                                             /*may_refuse=*/false);
 }
@@ -166,7 +187,7 @@ Task<Result<CreateKeyRequest::Response>> CatalogService::handle_request(CreateKe
   const Result<Epoch> epoch =
       co_await commit_key({access_key, generate_secret(context_.runtime), request.description,
                            request.scope, request.user, request.expiry_time},
-                          request.origin);
+                          request.origin, request.max_user_key_count);
   DODECA_CO_RETURN_IF_ERROR(epoch);
   const auto entry = context_.map.access_keys.find(access_key);
   if (entry == context_.map.access_keys.end()) {

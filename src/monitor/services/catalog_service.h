@@ -35,14 +35,20 @@ class CatalogService {
   Task<Result<Epoch>> commit_catalog_command(Command command, ChangeOrigin origin,
                                              bool may_refuse = true);
 
+  // The same for a command that `check_limits` must accept on the map that it changes.
+  Task<Result<Epoch>> commit_limited_command(Command command, ChangeOrigin origin,
+                                             std::function<Status()> check_limits);
+
   // Adds the session secret of a user's key.
-  Task<Result<Epoch>> commit_key(command::CreateKey command, ChangeOrigin origin);
+  Task<Result<Epoch>> commit_key(command::CreateKey command, ChangeOrigin origin,
+                                 std::uint32_t max_user_key_count = 0);
 
   Status admit_change(const ChangeBucketRequest::Change& change, const LeaderArrival& arrival);
 
   LeaderContext& context_;
   HistoryVerifier& verifier_;
   Semaphore command_permits_{kMaxRunningCommandCount};
+  Semaphore limited_command_mutex_{1};
   BucketArrivalTable arrivals_;
 };
 
