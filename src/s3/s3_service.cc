@@ -9,6 +9,7 @@
 #include "s3/operations/acl/acl_operations.h"
 #include "s3/operations/cors/cors.h"
 #include "s3/operations/form/form_upload.h"
+#include "s3/operations/multipart/multipart_request.h"
 #include "s3/reporting/cancellation_guard.h"
 #include "s3/reporting/observed_stream.h"
 #include "s3/reporting/request_metrics.h"
@@ -23,12 +24,14 @@ std::string_view get_path(const HttpRequest& request) {
   return request.target.substr(0, request.target.find('?'));
 }
 
-// A completion adds no bytes, and must not fail for the sake of its own parts.
-bool adds_data(const Route& route) {
-  return route.action.name == kPutObjectAction.name && route.name != "CompleteMultipartUpload";
-}
-
 }  // namespace
+
+void S3Service::set_connection(ClusterConnection& connection) {
+  identity_service_.emplace(backend_, connection, region_);
+  set_usage_source([&connection](std::string bucket, TimePoint deadline) {
+    return connection.call_leader(GetBucketUsageRequest{std::move(bucket)}, deadline);
+  });
+}
 
 Task<HttpResponse> S3Service::handle_request(const HttpRequest& request, HttpExchange& exchange) {
   AccessRecord record = begin_record(request, exchange);
@@ -43,7 +46,8 @@ Task<HttpResponse> S3Service::handle_request(const HttpRequest& request, HttpExc
   WriteRequester requester(runtime_, backend_, request, exchange, record.start_time);
   const bool is_for_identity = identity_service_ && is_identity_request(*s3_request);
   S3Result<HttpResponse> result = co_await (
-      is_for_identity               ? identity_service_->run_operation(exchange, record, requester)
+      is_for_identity
+          ? identity_service_->run_operation(exchange, record, requester, *rate_limiter_)
       : request.method == "OPTIONS" ? answer_preflight(backend_, *s3_request)
                                     : run_operation(exchange, form.get(), record, requester));
   if (const AttemptTracker& attempts = requester.get_attempt_tracker(); attempts.is_retry()) {
@@ -115,11 +119,9 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   DODECA_CO_RETURN_IF_ERROR(credentials);
   const Principal& principal = credentials->principal;
   const BytePacer pacer(runtime_, *rate_limiter_, principal, exchange);
-  if (principal.requests_per_second > 0 || pacer.is_active()) {
-    const S3Result<TimePoint> turn = rate_limiter_->reserve_request(principal, runtime_.get_time());
-    record.is_rate_limited = !turn;
-    DODECA_CO_RETURN_IF_ERROR(turn);
-    co_await wait_for_turn(runtime_, exchange, *turn);
+  if (principal.has_rate()) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await rate_limiter_->wait_for_request(principal, record, exchange));
   }
   const S3Request& request = *record.request;
   if (form != nullptr) route = find_route(request);
@@ -136,6 +138,8 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
 
   // A paced request is slow by design, so it must not count against the concurrency of others.
   const AdmissionController::Ticket ticket(pacer.is_active() ? nullptr : admission);
+  QuotaReservation quota(quota_enforcer_ ? &*quota_enforcer_ : nullptr, request.bucket);
+  BufferShare::Claim buffer_claim(find_buffer_share(access.get_principal(), request));
   OperationContext context{runtime_,
                            backend_,
                            memory_budget_,
@@ -147,7 +151,9 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
                            std::move(credentials->signatures),
                            access.get_principal().scope,
                            access,
-                           pacer};
+                           pacer,
+                           quota,
+                           buffer_claim};
   context.form = form;
   if (!is_read_method(request.http.method)) {
     // The only POST to a bucket is DeleteObjects.
@@ -167,9 +173,10 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
     if (backend_.get_map()->epoch != initial_epoch)
       DODECA_CO_RETURN_IF_ERROR(access.authorize_route(*route));
   }
-  if (quota_enforcer_ && adds_data(**route) && quota_enforcer_->has_quota(request.bucket)) {
-    const std::uint64_t size = form != nullptr ? 0 : get_stated_body_size(request.http);
-    DODECA_CO_RETURN_IF_ERROR(co_await quota_enforcer_->admit_upload(request.bucket, size));
+  if (access.depends_on_upload()) {
+    S3Result<Metadata> metadata = co_await read_upload_metadata(context);
+    DODECA_CO_RETURN_IF_ERROR(metadata);
+    DODECA_CO_RETURN_IF_ERROR(access.authorize_upload(std::move(*metadata)));
   }
   if (const auto acl = request.find_header(kAclHeader))
     DODECA_CO_RETURN_IF_ERROR(co_await admit_acl(context, *acl));
@@ -178,6 +185,9 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   } else if (!is_read_method(request.http.method)) {
     DODECA_CO_RETURN_IF_ERROR(co_await requester.finish_request());
   }
+  // A read keeps its first buffer while its response is paced.
+  if (buffer_claim.is_active() && is_read_method(request.http.method))
+    DODECA_CO_RETURN_IF_ERROR(co_await context.wait_for_buffer_share(kInitialReservationSize));
   S3Result<HttpResponse> response = co_await (*route)->operation(context);
   if (admission != nullptr && (response || response.error().code.status < 500)) {
     const TimePoint now = runtime_.get_time();
@@ -242,6 +252,16 @@ AdmissionController* S3Service::find_admission_controller(const S3Request& reque
                             http.content_length.value_or(UINT64_MAX) <= kMaxSmallRequestSize &&
                             !request.find_header("x-amz-copy-source");
   return is_small_put || http.method == "DELETE" ? &write_admission_ : nullptr;
+}
+
+// All unsigned writes count as one client.
+std::shared_ptr<BufferShare> S3Service::find_buffer_share(const Principal& principal,
+                                                          const S3Request& request) {
+  const bool is_unsigned_write = principal.is_anonymous() && !is_read_method(request.http.method);
+  if (principal.bytes_per_second == 0 && !is_unsigned_write) return nullptr;
+  std::shared_ptr<BufferShare>& share = buffer_shares_[principal.user];
+  if (!share) share = std::make_shared<BufferShare>(runtime_, memory_budget_);
+  return share;
 }
 
 AccessRecord S3Service::begin_record(const HttpRequest& request, const HttpExchange& exchange) {

@@ -25,9 +25,10 @@ class S3Service final : public HttpHandler {
   void set_name(std::string name) { name_ = std::move(name); }
   void set_origin_options(OriginOptions options) { origin_options_ = std::move(options); }
   // Makes it serve IAM and STS, and enforce quotas. `connection` must outlive the service.
-  void set_connection(ClusterConnection& connection) {
-    identity_service_.emplace(backend_, connection, region_);
-    quota_enforcer_.emplace(backend_, connection);
+  void set_connection(ClusterConnection& connection);
+  // The part of set_connection that enforces quotas.
+  void set_usage_source(UsageSource source) {
+    quota_enforcer_.emplace(runtime_, backend_, std::move(source));
   }
   void set_rate_limiter(std::shared_ptr<RateLimiter> limiter) {
     rate_limiter_ = std::move(limiter);
@@ -47,6 +48,8 @@ class S3Service final : public HttpHandler {
                               WriteRequester& requester);
   Task<S3Result<Credentials>> authenticate_request(FormUpload* form, AccessRecord& record);
   AdmissionController* find_admission_controller(const S3Request& request);
+  std::shared_ptr<BufferShare> find_buffer_share(const Principal& principal,
+                                                 const S3Request& request);
   AccessRecord begin_record(const HttpRequest& request, const HttpExchange& exchange);
   // Answers, counts and logs a request that could not be parsed.
   HttpResponse reject_request(const AccessRecord& record, const S3Error& error);
@@ -65,6 +68,7 @@ class S3Service final : public HttpHandler {
   std::shared_ptr<AccessLog> access_log_;  // May be null.
   std::shared_ptr<RateLimiter> rate_limiter_ = std::make_shared<RateLimiter>();
   MemoryBudget memory_budget_;
+  std::map<std::string, std::shared_ptr<BufferShare>> buffer_shares_;  // By user.
   AdmissionController read_admission_ = AdmissionController::create_for_reads();
   AdmissionController write_admission_;
   Authenticator authenticator_{backend_};

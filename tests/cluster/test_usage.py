@@ -88,6 +88,14 @@ def test_usage_counts_each_version_once(start_cluster: ClusterFactory) -> None:
         client.put_object_tagging(**key, VersionId=version, Tagging=tags)
     client.put_object_acl(**key, ACL="private")
     wait_for_usage(cluster, "bucket", BUCKET, 3, 111)
+    # This change of a version has no effect.
+    version = client.put_object(**key, Body=bytes(1000))["VersionId"]
+    client.put_object_acl(**key, ACL="private")
+    client.put_object(Bucket=BUCKET, Key="later", Body=bytes(10_000))
+    wait_for_usage(cluster, "bucket", BUCKET, 5, 11_111)
+    client.delete_object(**key, VersionId=version)
+    later = client.head_object(Bucket=BUCKET, Key="later")["VersionId"]
+    client.delete_object(Bucket=BUCKET, Key="later", VersionId=later)
     client.delete_object(**key, VersionId=versions[1])
     wait_for_usage(cluster, "bucket", BUCKET, 2, 11)
     client.delete_object(**key)
@@ -120,7 +128,8 @@ def test_quotas_refuse_uploads_and_allow_deletions(start_cluster: ClusterFactory
         client.create_bucket(Bucket=bucket)
         client.put_object(Bucket=bucket, Key="a")
     wait_until(
-        lambda: not is_accepted(lambda: objects.client.put_object(Bucket="news-1", Key="a")),
+        lambda: not is_accepted(lambda: objects.client.put_object(Bucket="news-1", Key="b")),
         "the user's quota also applies to another key",
     )
+    client.put_object(Bucket="news-1", Key="a")
     client.put_object(Bucket=BUCKET, Key="unowned")

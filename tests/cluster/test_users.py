@@ -1,8 +1,11 @@
 """Users, their keys, roles and rates, through the CLI and boto3."""
 
+import contextlib
+import http.client
 import json
 import threading
 import time
+import urllib.parse
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -126,6 +129,42 @@ def test_trust_policy_for_the_account_has_the_user_name(cluster: ObservedCluster
     arn = iam.create_role(RoleName="traced", AssumeRolePolicyDocument=trust_policy)["Role"]["Arn"]
     assert capture_error(lambda: sts.assume_role(RoleArn=arn, RoleSessionName="other")) == DENIED
     assert sts.assume_role(RoleArn=arn, RoleSessionName="traced")["Credentials"]
+
+
+def test_identities_have_one_id_and_one_name(cluster: ObservedCluster) -> None:
+    key = convert_key(create_user(cluster, "named", make_policy("*", "*")))
+    iam, sts = connect(cluster, "iam", key), connect(cluster, "sts", key)
+    assert sts.get_caller_identity()["UserId"] == iam.get_user()["User"]["UserId"]
+    assert capture_error(lambda: iam.create_user(UserName="Named")) == (409, "EntityAlreadyExists")
+    trust_policy = make_policy("sts:AssumeRole", None, Principal={"AWS": ARN_PREFIX + "root"})
+    arn = iam.create_role(RoleName="named", AssumeRolePolicyDocument=trust_policy)["Role"]["Arn"]
+    session = sts.assume_role(RoleArn=arn, RoleSessionName="visitor")
+    identity = connect(cluster, "sts", session["Credentials"]).get_caller_identity()
+    assert identity["UserId"] == session["AssumedRoleUser"]["AssumedRoleId"]
+
+
+def test_request_rate_applies_to_sts(cluster: ObservedCluster) -> None:
+    key = create_user(cluster, "paced", make_policy("*", "*"), "--request-rate=2")
+    sts = connect(cluster, "sts", convert_key(key))
+    start_time = time.monotonic()
+    for _ in range(6):
+        sts.get_caller_identity()
+    # The burst covers two of them.
+    assert time.monotonic() - start_time > 1.5
+
+
+def test_iam_reads_no_large_body_without_a_key(cluster: ObservedCluster) -> None:
+    url = urllib.parse.urlsplit(cluster.read_description()["endpoints"][0])
+    date = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime())
+    signature = (
+        f"AWS4-HMAC-SHA256 Credential=ABSENT/{date[:8]}/{REGION}/iam/aws4_request, "
+        "SignedHeaders=host;x-amz-date, Signature=0"
+    )
+    headers = {"Content-Type": "application/x-www-form-urlencoded", "Content-Length": "60000"}
+    for request_headers in (headers, headers | {"Authorization": signature, "X-Amz-Date": date}):
+        with contextlib.closing(http.client.HTTPConnection(url.netloc, timeout=60)) as connection:
+            connection.request("POST", "/", headers=request_headers)
+            assert connection.getresponse().status == 403
 
 
 def test_session_has_the_rights_of_its_role_until_its_source_key_is_revoked(

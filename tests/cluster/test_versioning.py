@@ -9,9 +9,11 @@ from pathlib import Path
 import pytest
 from botocore.exceptions import ClientError
 
+from harness.cluster import wait_until
 from support.objects import capture_error
 from support.observed_cluster import ClusterFactory, ObservedCluster
 from support.s3_client import BUCKET, create_boto_client
+from support.users import make_policy
 from support.versions import (
     create_versioned_bucket,
     list_versions,
@@ -152,6 +154,29 @@ def test_batch_reports_markers_conditions_and_locks(shared_cluster: ObservedClus
     assert read_body(client, bucket, "many") == b"0"
 
 
+def test_reads_of_a_lock_see_the_tags_of_its_version(shared_cluster: ObservedCluster) -> None:
+    client = create_boto_client(shared_cluster.read_description())
+    bucket = create_versioned_bucket(client, has_object_lock=True)
+    for key in ("open", "secret"):
+        put_version(client, bucket, key, b"", Tagging=f"{key}=1", ObjectLockLegalHoldStatus="OFF")
+    policy = make_policy(
+        "s3:GetObjectLegalHold",
+        f"arn:aws:s3:::{bucket}/*",
+        Effect="Deny",
+        Principal="*",
+        Condition={"StringEquals": {"s3:ExistingObjectTag/secret": "1"}},
+    )
+    client.put_bucket_policy(Bucket=bucket, Policy=policy)
+
+    def is_hold_stated(key: str) -> bool:
+        return "ObjectLockLegalHoldStatus" in client.head_object(Bucket=bucket, Key=key)
+
+    wait_until(lambda: not is_hold_stated("secret"), "the policy applies")
+    target = {"Bucket": bucket, "Key": "secret"}
+    assert capture_error(lambda: client.get_object_legal_hold(**target)) == DENIED
+    assert is_hold_stated("open")
+
+
 def test_retention_only_grows(shared_cluster: ObservedCluster) -> None:
     client = create_boto_client(shared_cluster.read_description())
     bucket = create_versioned_bucket(client, has_object_lock=True)
@@ -173,6 +198,9 @@ def test_retention_only_grows(shared_cluster: ObservedCluster) -> None:
         client.delete_object(VersionId=version_id, BypassGovernanceRetention=bypasses, **target)
 
     assert client.head_object(**target)["ObjectLockRetainUntilDate"] > get_future_date(1)
+    # Responses omit the fraction of the default date.
+    default_retention = client.get_object_retention(**target)["Retention"]
+    client.put_object_retention(Retention=default_retention, **target)
     assert capture_error(lambda: delete_version(governed, False)) == DENIED
     delete_version(governed, True)
     assert capture_error(lambda: set_retention("GOVERNANCE", 1, False)) == DENIED

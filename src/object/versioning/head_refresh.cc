@@ -47,7 +47,10 @@ bool shows_revision(const OptionalRecord& head, const Version& version) {
 bool is_head_current(const OptionalRecord& head, const HistoryState& state) {
   const OptionalRecord& latest = state.latest;
   if (state.precedes_removal(head)) return false;
-  return latest ? shows_revision(head, *latest->version) : !head || head->version->is_tombstone;
+  if (!latest) return !head || head->version->is_tombstone;
+  // A revision needs a link even if it has changed nothing: the usage would count both records.
+  return shows_revision(head, *latest->version) &&
+         (latest->key.kind != KeyKind::kVersion || head->version->extension->is_link);
 }
 
 // The reads of one name's head and history.

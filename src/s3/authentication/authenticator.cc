@@ -16,20 +16,29 @@ S3Failure make_key_error(std::string_view access_key_id, std::string_view cause)
 
 }  // namespace
 
+Task<S3Result<std::shared_ptr<const AccessKey>>> Authenticator::find_key(
+    std::string_view access_key_id, std::optional<std::string_view> session_token,
+    std::optional<Session>& session) {
+  if (session_token) {
+    S3Result<Session> decoded = decode_session_token(*session_token, access_key_id);
+    DODECA_CO_RETURN_IF_ERROR(decoded);
+    session = std::move(*decoded);
+  }
+  Result<std::shared_ptr<const AccessKey>> entry =
+      co_await find_map_entry(backend_, &ClusterMap::access_keys,
+                              session ? session->source_key_id : std::string(access_key_id));
+  DODECA_CO_RETURN_IF_ERROR(entry);
+  if (!*entry || (session && (*entry)->session_secret.empty()))
+    co_return make_key_error(access_key_id, "does not exist");
+  co_return std::move(*entry);
+}
+
 Task<S3Result<Credentials>> Authenticator::authenticate(Authorization authorization,
                                                         SignedInput input, WallTime now) {
   const std::string_view id = authorization.access_key_id;
   std::optional<Session> session;
-  if (input.session_token) {
-    S3Result<Session> decoded = decode_session_token(*input.session_token, id);
-    DODECA_CO_RETURN_IF_ERROR(decoded);
-    session = std::move(*decoded);
-  }
-  const Result<std::shared_ptr<const AccessKey>> entry = co_await find_map_entry(
-      backend_, &ClusterMap::access_keys, session ? session->source_key_id : std::string(id));
+  const auto entry = co_await find_key(id, input.session_token, session);
   DODECA_CO_RETURN_IF_ERROR(entry);
-  if (!*entry || (session && (*entry)->session_secret.empty()))
-    co_return make_key_error(id, "does not exist");
   const AccessKey& key = **entry;
   const std::string session_secret =
       session ? derive_session_secret(*input.session_token, key) : "";
@@ -58,6 +67,7 @@ S3Result<Principal> Authenticator::find_user(const AccessKey& key) {
   Result<std::shared_ptr<const Policy>> policy = get_identity_policy(principal.name, user->second);
   DODECA_RETURN_IF_ERROR(policy);
   principal.policy = std::move(*policy);
+  principal.identity_id = user->second.id;
   principal.requests_per_second = get_limit(user->second.limits, kRequestRateLimit);
   principal.bytes_per_second = get_limit(user->second.limits, kByteRateLimit);
   return principal;
@@ -82,6 +92,7 @@ Task<S3Status> Authenticator::enter_session(const Session& session, WallTime now
   principal.policy = std::move(*policy);
   principal.session_policy = std::move(*session_policy);
   principal.session_name = session.name;
+  principal.identity_id = session.role_id;
   co_return {};
 }
 

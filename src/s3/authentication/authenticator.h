@@ -26,6 +26,10 @@ class Authenticator {
 
   Task<S3Result<Credentials>> authenticate(Authorization authorization, SignedInput input,
                                            WallTime now);
+  // Returns the key that signs for `access_key_id`. It sets `session` if there is a token.
+  Task<S3Result<std::shared_ptr<const AccessKey>>> find_key(
+      std::string_view access_key_id, std::optional<std::string_view> session_token,
+      std::optional<Session>& session);
 
  private:
   struct CachedPolicy {

@@ -253,13 +253,12 @@ S3Result<Authorization> parse_authorization(const S3Request& request, std::strin
 }
 
 S3Result<Authorization> parse_identity_authorization(const S3Request& request,
-                                                     std::string_view payload_hash,
                                                      std::string_view region, WallTime now) {
   const std::optional<std::string_view> header = request.http.find_header("authorization");
   if (!header || request.is_presigned())
     return make_s3_error(kAccessDenied, "the request has no signature in its header");
   S3Result<Authorization> authorization =
-      parse_header_authorization(request.http, *header, payload_hash, truncate_to_seconds(now));
+      parse_header_authorization(request.http, *header, kEmptySha256, truncate_to_seconds(now));
   DODECA_RETURN_IF_ERROR(authorization);
   authorization->service = authorization->scope.ends_with("/iam/aws4_request") ? "iam" : "sts";
   DODECA_RETURN_IF_ERROR(validate_fields(*authorization, region));

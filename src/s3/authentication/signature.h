@@ -37,9 +37,8 @@ inline bool is_signed(const S3Request& request) {
 S3Result<Authorization> parse_authorization(const S3Request& request, std::string_view region,
                                             WallTime now);
 
-// The same for a request to IAM or STS, whose body has the SHA-256 `payload_hash`, in hexadecimal.
+// The same for a request to IAM or STS, before its body is read. The caller sets `payload_hash`.
 S3Result<Authorization> parse_identity_authorization(const S3Request& request,
-                                                     std::string_view payload_hash,
                                                      std::string_view region, WallTime now);
 
 // Returns the access key id that the request states, also if parse_authorization rejects it.

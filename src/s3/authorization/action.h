@@ -21,6 +21,7 @@ struct Action {
 
 // The actions that several features use. The others are declared with their routes.
 inline constexpr Action kGetObjectAction{"s3:GetObject", AccessLevel::kRead};
+inline constexpr Action kGetTagsAction{"s3:GetObjectTagging", AccessLevel::kRead};
 inline constexpr Action kPutObjectAction{"s3:PutObject", AccessLevel::kAppend};
 inline constexpr Action kListBucketAction{"s3:ListBucket", AccessLevel::kRead};
 

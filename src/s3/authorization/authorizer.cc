@@ -7,7 +7,6 @@
 namespace dodeca::s3 {
 namespace {
 
-constexpr Action kGetTagsAction{"s3:GetObjectTagging", AccessLevel::kRead};
 constexpr std::string_view kBucketLockHeader = "x-amz-bucket-object-lock-enabled";
 constexpr std::string_view kBypassGovernanceHeader = "x-amz-bypass-governance-retention";
 
@@ -67,11 +66,15 @@ bool copies_source_tags(const S3Request& request, const Route& route) {
          request.find_header(kDirectiveHeader) != "REPLACE";
 }
 
+bool continues_upload(const Route& route) {
+  return route.action.name == kPutObjectAction.name && route.selector.starts_with("uploadId");
+}
+
 // A header that the operation ignores must not satisfy a condition.
 std::optional<std::string_view> find_request_tags(const S3Request& request, const Route& route) {
   if (route.action.name == "s3:PutObjectTagging" || copies_source_tags(request, route))
     return std::nullopt;
-  if (route.action.name != kPutObjectAction.name) return "";
+  if (route.action.name != kPutObjectAction.name || continues_upload(route)) return "";
   return request.find_header(kTaggingHeader).value_or("");
 }
 
@@ -120,6 +123,7 @@ S3Status Authorizer::authorize_route(const Route* route) {
     return {};
   }
   if (!is_read_method(request.http.method)) facts_.tags = find_request_tags(request, *route);
+  facts_.upload = {.is_unread = continues_upload(*route)};
   AccessRequest access{route->action, request.bucket};
   switch (route->resource) {
     case ResourceKind::kService:
@@ -142,14 +146,12 @@ S3Status Authorizer::authorize_route(const Route* route) {
       access.key = request.key;
       access.version_id = request.find_parameter("versionId");
       return is_object_dependent_action(access.action.name) ? begin_object_access(access)
-                                                            : authorize(access);
+                                                            : begin_write_access(access);
     case ResourceKind::kObjectAndCopySource:
       break;
   }
   access.key = request.key;
-  // While the tags are unknown, only a denial is final, and authorize_object decides.
-  DODECA_RETURN_IF_ERROR(facts_.tags ? authorize(access)
-                                     : evaluate_all_actions(access, {}).map([](Match) {}));
+  DODECA_RETURN_IF_ERROR(begin_write_access(access));
   S3Result<Resource> source = parse_copy_source(request);
   DODECA_RETURN_IF_ERROR(source);
   copy_source_ = std::make_unique<Resource>(std::move(*source));
@@ -186,12 +188,29 @@ bool Authorizer::may_access_some_key(const Action& action,
   return evaluate_access(access, {}).value_or(Match::kNo) != Match::kNo;
 }
 
+// While the tags of a copy or the upload of a part are unread, only a denial is final.
+S3Status Authorizer::begin_write_access(const AccessRequest& access) {
+  if (facts_.tags && !facts_.upload.is_unread) return authorize(access);
+  const S3Result<Match> match = evaluate_all_actions(access, {});
+  DODECA_RETURN_IF_ERROR(match);
+  depends_on_upload_ = facts_.upload.is_unread && match != Match::kYes;
+  if (!depends_on_upload_) facts_.upload = {};
+  return {};
+}
+
+S3Status Authorizer::authorize_upload(Metadata metadata) {
+  upload_metadata_ = std::move(metadata);
+  facts_.upload = {.metadata = &upload_metadata_};
+  return authorize({route_->action, facts_.request.bucket, facts_.request.key});
+}
+
 S3Status Authorizer::begin_object_access(const AccessRequest& access) {
   object_access_.emplace(access);
   const S3Result<Match> match = evaluate_all_actions(access, {.is_unread = true});
   // The bucket of a copy source, with its policy, may enter the map before the source is read.
   depends_on_object_ = match != Match::kYes || copy_source_;
   is_object_authorized_ = !depends_on_object_;
+  is_object_denied_ = !match;
   // A missing key is reported to whoever may list it.
   if (match || (is_read_method(facts_.request.http.method) && may_report_absence(access)))
     return {};
@@ -208,17 +227,19 @@ S3Status Authorizer::authorize_object(const ObjectAttributes& attributes) {
   }
   DODECA_RETURN_IF_ERROR(authorize(*object_access_, {.metadata = &attributes.metadata}));
   if (copies_tags) {
-    if (!source_tags_.empty()) DODECA_RETURN_IF_ERROR(authorize_tag_read(attributes));
+    if (!source_tags_.empty())
+      DODECA_RETURN_IF_ERROR(authorize_attribute_read(kGetTagsAction.name, attributes));
     DODECA_RETURN_IF_ERROR(authorize({route_->action, facts_.request.bucket, facts_.request.key}));
   }
   is_object_authorized_ = true;
   return {};
 }
 
-S3Status Authorizer::authorize_tag_read(const ObjectAttributes& attributes) const {
+S3Status Authorizer::authorize_attribute_read(std::string_view action_name,
+                                              const ObjectAttributes& attributes) const {
   if (!object_access_) return {};
   AccessRequest access = *object_access_;
-  access.action = kGetTagsAction;
+  access.action = {action_name, AccessLevel::kRead};
   return authorize(access, {.metadata = &attributes.metadata});
 }
 
@@ -227,8 +248,9 @@ S3Status Authorizer::authorize_result(const S3Result<HttpResponse>& result) cons
   if (!object_access_ || (copy_source_ && is_object_authorized_)) return {};
   const S3ErrorCode code = result ? S3ErrorCode() : result.error().code;
   const bool is_absence = code.name == kNoSuchKey.name || code.name == "NoSuchVersion";
-  const bool is_independent_of_object =
-      code.status == 400 || code.status == 403 || code.status == 404 || code.status >= 500;
+  const bool is_independent_of_object = (code.status == 400 && !is_object_denied_) ||
+                                        code.status == 403 || code.status == 404 ||
+                                        code.status >= 500;
   if (is_absence ? may_report_absence(*object_access_)
                  : is_object_authorized_ || is_independent_of_object) {
     return {};

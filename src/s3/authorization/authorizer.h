@@ -20,8 +20,12 @@ class Authorizer {
   // For each version or revision that the operation reads, of the request's object or of its copy
   // source. It also decides the tags that a copy takes over.
   S3Status authorize_object(const ObjectAttributes& attributes);
-  // For a result that reveals the tags of that version.
-  S3Status authorize_tag_read(const ObjectAttributes& attributes) const;
+  // For a result that also reveals the tags or the lock of that version.
+  S3Status authorize_attribute_read(std::string_view action_name,
+                                    const ObjectAttributes& attributes) const;
+  // Whether the decision on a part or a completion needs authorize_upload, before the operation.
+  bool depends_on_upload() const { return depends_on_upload_; }
+  S3Status authorize_upload(Metadata metadata);
   // For the tags in the body. Call it before authorize_object. `tags` must outlive that call.
   void set_request_tags(std::string_view tags) { facts_.tags = tags; }
   // For an ACL in the body, which must not evade a denial of the same one in x-amz-acl.
@@ -38,6 +42,7 @@ class Authorizer {
   S3Status authorize_bucket_lookup(const AccessRequest& creation) const;
   bool may_access_some_key(const Action& action,
                            std::optional<std::string_view> version_id = {}) const;
+  S3Status begin_write_access(const AccessRequest& access);
   S3Status begin_object_access(const AccessRequest& access);
   // Includes the actions that `access` implies. Returns a denial instead of Match::kNo.
   S3Result<Match> evaluate_all_actions(const AccessRequest& access, ObjectFacts object) const;
@@ -53,7 +58,10 @@ class Authorizer {
   std::optional<AccessRequest> object_access_;  // The subject of authorize_object.
   bool depends_on_object_ = false;
   bool is_object_authorized_ = false;  // Of the last call of authorize_object.
+  bool is_object_denied_ = false;      // The operation runs only to report that the key is missing.
   std::string source_tags_;
+  bool depends_on_upload_ = false;
+  Metadata upload_metadata_;
 };
 
 // Decides an action on `resource`, an ARN. `resource_verdict` is that of the resource's own policy.

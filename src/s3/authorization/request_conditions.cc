@@ -7,6 +7,14 @@
 namespace dodeca::s3 {
 namespace {
 
+// The metadata has no private ACL, and no storage class.
+constexpr auto kUploadHeaders =
+    std::to_array<std::string_view>({kAclHeader, "x-amz-storage-class"});
+
+std::string get_upload_field(std::string_view header_name) {
+  return fmt::format("requested-{}", header_name);
+}
+
 // As in AWS, the name of a tag in a condition key matches in either case.
 ConditionValues select_tags(const std::vector<QueryParameter>& tags, const ConditionKey& key) {
   ConditionValues values;
@@ -21,10 +29,8 @@ ConditionValues select_tags(const std::vector<QueryParameter>& tags, const Condi
 }
 
 // The operations accept some values in either case, which must not evade a denial.
-std::optional<std::string> find_normalized_header(const RequestFacts& facts,
-                                                  std::string_view name) {
-  const std::optional<std::string_view> value =
-      name.starts_with(kAmzPrefix) ? facts.request.find_header(name) : facts.http.find_header(name);
+std::optional<std::string> normalize_header(std::string_view name,
+                                            std::optional<std::string_view> value) {
   if (!value) return std::nullopt;
   if (name == kAclHeader) return convert_to_lowercase(*value);
   if (name == "x-amz-storage-class") return boost::to_upper_copy(std::string(*value));
@@ -50,13 +56,40 @@ std::string_view get_authentication_type(const S3Request& request) {
   return request.is_presigned() ? "REST-QUERY-STRING" : "POST";
 }
 
+bool is_tag_of_request(const ConditionKey& key) {
+  return key.id == ConditionKeyId::kRequestTag || key.id == ConditionKeyId::kRequestTagKeys;
+}
+
+bool is_key_of_upload(const ConditionKey& key) {
+  return is_tag_of_request(key) ||
+         (key.id == ConditionKeyId::kHeader && std::ranges::count(kUploadHeaders, key.name) > 0);
+}
+
+ConditionValues find_upload_values(const Metadata& metadata, const ConditionKey& key) {
+  if (is_tag_of_request(key)) return select_tags(get_tags(metadata), key);
+  auto field = metadata.find(get_upload_field(key.name));
+  // An upload of release 0.4.0 has only a public ACL.
+  if (field == metadata.end()) field = metadata.find(key.name);
+  return field == metadata.end() ? ConditionValues() : ConditionValues{field->second};
+}
+
 // Whether the value of `key` can differ between the requests that a preliminary one stands for.
-bool depends_on_resource(const ConditionKey& key) {
-  return key.id == ConditionKeyId::kListingParameter || key.id == ConditionKeyId::kVersionId ||
-         (key.id == ConditionKeyId::kHeader && key.name == "if-match");
+bool depends_on_request(const ConditionKey& key, const Action& action) {
+  using enum ConditionKeyId;
+  if (key.id == kListingParameter || key.id == kVersionId) return true;
+  if (action.name != kPutObjectAction.name) return key.id == kHeader && key.name == "if-match";
+  return key.id == kCopySource || is_tag_of_request(key) ||
+         (key.id == kHeader && key.name != "referer" && key.name != "user-agent");
 }
 
 }  // namespace
+
+void store_upload_conditions(const S3Request& request, Metadata& metadata) {
+  for (const std::string_view name : kUploadHeaders) {
+    if (std::optional<std::string> value = normalize_header(name, request.find_header(name)))
+      metadata[get_upload_field(name)] = std::move(*value);
+  }
+}
 
 // A form and a URL of version 2 state no payload hash.
 void RequestFacts::set_authorization(const Authorization& authorization) {
@@ -66,13 +99,16 @@ void RequestFacts::set_authorization(const Authorization& authorization) {
 }
 
 std::optional<ConditionValues> RequestConditions::find_values(const ConditionKey& key) const {
-  if (access_.is_preliminary && depends_on_resource(key)) return std::nullopt;
+  if (access_.is_preliminary && depends_on_request(key, access_.action)) return std::nullopt;
   if (key.id == ConditionKeyId::kExistingTag) {
     if (object_.is_unread) return std::nullopt;
     return object_.metadata == nullptr ? ConditionValues()
                                        : select_tags(get_tags(*object_.metadata), key);
   }
-  if (key.id == ConditionKeyId::kRequestTag || key.id == ConditionKeyId::kRequestTagKeys) {
+  if (facts_.upload.is_unread && is_key_of_upload(key)) return std::nullopt;
+  if (facts_.upload.metadata != nullptr && is_key_of_upload(key))
+    return find_upload_values(*facts_.upload.metadata, key);
+  if (is_tag_of_request(key)) {
     if (!facts_.tags) return std::nullopt;
     return select_tags(parse_query(*facts_.tags).value_or(std::vector<QueryParameter>()), key);
   }
@@ -100,7 +136,9 @@ std::optional<std::string> RequestConditions::find_single_value(const ConditionK
       if (access_.entry_etag && key.name == "if-match") return Value(access_.entry_etag);
       if (!facts_.payload_hash.empty() && key.name == "x-amz-content-sha256")
         return Value(facts_.payload_hash);
-      return find_normalized_header(facts_, key.name);
+      return normalize_header(key.name, key.name.starts_with(kAmzPrefix)
+                                            ? request.find_header(key.name)
+                                            : facts_.http.find_header(key.name));
     case kListingParameter:
       if (!access_.is_listing) return std::nullopt;
       return Value(key.name == "prefix" ? access_.key : request.find_parameter(key.name));

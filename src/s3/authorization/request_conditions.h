@@ -8,6 +8,12 @@
 
 namespace dodeca::s3 {
 
+// The existing object of a decision.
+struct ObjectFacts {
+  bool is_unread = false;
+  const Metadata* metadata = nullptr;  // Null if there is none, or if it is unread.
+};
+
 // What holds for all the decisions on one HTTP request.
 struct RequestFacts {
   // Sets payload_hash and has_signature_version2.
@@ -25,13 +31,12 @@ struct RequestFacts {
   // copy source.
   std::optional<std::string_view> tags = "";
   std::optional<std::string> body_acl;  // Stands for x-amz-acl.
+  // Of a part or a completion. It has the tags, the ACL and the storage class of the request.
+  ObjectFacts upload;
 };
 
-// The existing object of a decision.
-struct ObjectFacts {
-  bool is_unread = false;
-  const Metadata* metadata = nullptr;  // Null if there is none, or if it is unread.
-};
+// Adds to the metadata of a new upload what it otherwise lacks for RequestFacts::upload.
+void store_upload_conditions(const S3Request& request, Metadata& metadata);
 
 // The values of the condition keys for one decision. It refers to its arguments.
 class RequestConditions final : public ConditionSource {

@@ -108,7 +108,7 @@ void add_identity(IdentityContext& context, std::string_view element, const Targ
   xml.open_element(element);
   xml.add_element("Path", "/");
   xml.add_element(kind.name_element, target.get_short_name());
-  xml.add_element(kind.id_element, fmt::format("{:016X}", target.identity->id));
+  xml.add_element(kind.id_element, format_identity_id(target.identity->id));
   xml.add_element("Arn", make_iam_arn(target.name));
   xml.add_element("CreateDate", format_xml_date(target.identity->creation_time));
   if (&kind == &kRole)
@@ -126,8 +126,8 @@ void open_list(IdentityContext& context, std::string_view element) {
 Task<S3Status> create_identity(IdentityContext& context) {
   S3Result<Target> target = co_await find_target(context);
   DODECA_CO_RETURN_IF_ERROR(target);
-  if (target->identity)
-    co_return make_s3_error({409, "EntityAlreadyExists"}, "{} exists", target->name);
+  if (const auto name = find_identity_ignoring_case(target->name, *context.backend.get_map()))
+    co_return make_s3_error({409, "EntityAlreadyExists"}, "{} exists", *name);
   target->identity = {context.runtime.generate_random(), context.facts.time};
   if (&get_kind(context) == &kRole) {
     const auto policy =
@@ -238,16 +238,16 @@ Task<S3Status> create_access_key(IdentityContext& context) {
   const S3Result<Target> target = co_await get_target(context);
   DODECA_CO_RETURN_IF_ERROR(target);
   // One user must not use up the keys of the cluster.
-  constexpr std::int64_t kMaxKeyCount = 10;
+  constexpr std::uint32_t kMaxKeyCount = 10;
   const AccessKey key{.creation_time = context.facts.time, .user = target->get_short_name()};
-  const MapPointer map = context.backend.get_map();
-  if (std::ranges::count(map->access_keys, key.user,
-                         [](const auto& entry) { return entry.second.user; }) >= kMaxKeyCount)
-    co_return make_s3_error(kLimitExceeded, "{} has max_key_count={} keys", target->name,
-                            kMaxKeyCount);
-  const auto response = co_await call_leader(
-      context, CreateKeyRequest{.request_id = context.runtime.generate_random(), .user = key.user},
-      kLimitExceeded);
+  const Status status = check_user_key_count(key.user, kMaxKeyCount, *context.backend.get_map());
+  if (!status) co_return convert_change_error(status.error(), kLimitExceeded);
+  const auto response =
+      co_await call_leader(context,
+                           CreateKeyRequest{.request_id = context.runtime.generate_random(),
+                                            .user = key.user,
+                                            .max_user_key_count = kMaxKeyCount},
+                           kLimitExceeded);
   DODECA_CO_RETURN_IF_ERROR(response);
   context.result.open_element("AccessKey");
   add_key_elements(context.result, response->access_key, key, context.facts.time);

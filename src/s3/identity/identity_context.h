@@ -37,6 +37,11 @@ struct IdentityContext {
   XmlWriter& result;
 };
 
+// Returns the id of a user or a role, or that of its session if `session_name` is not empty.
+inline std::string format_identity_id(std::uint64_t id, std::string_view session_name = {}) {
+  return fmt::format("{:016X}{}{}", id, session_name.empty() ? "" : ":", session_name);
+}
+
 struct IdentityOperation {
   std::string_view name;
   Task<S3Status> (*run)(IdentityContext& context);

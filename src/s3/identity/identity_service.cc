@@ -7,11 +7,10 @@ namespace {
 
 // A policy of the maximum size fits, if each of its bytes is escaped.
 constexpr std::size_t kMaxBodySize = 64 << 10;
+// Less than a header section, so it needs no reservation.
+constexpr std::size_t kMaxSmallBodySize = 8 << 10;
 
-// The signature covers the body, so it is read first. Meanwhile the client cannot hold a
-// connection.
 Task<S3Result<std::string>> read_body(HttpExchange& exchange) {
-  exchange.set_replaceable(true);
   std::string body;
   while (true) {
     const HttpResult<Buffer> bytes = co_await exchange.read_next();
@@ -21,7 +20,6 @@ Task<S3Result<std::string>> read_body(HttpExchange& exchange) {
     if (body.size() > kMaxBodySize)
       co_return make_s3_error(kValidationError, "the body exceeds max_size={}", kMaxBodySize);
   }
-  exchange.set_replaceable(false);
   co_return body;
 }
 
@@ -57,24 +55,49 @@ bool is_identity_request(const S3Request& request) {
              .starts_with("application/x-www-form-urlencoded");
 }
 
+// Anybody can send a body, so a large one needs at least the id of a key.
+Task<S3Result<MemoryPool::Reservation>> IdentityService::reserve_body(
+    const S3Request& request, const Authorization& authorization) {
+  const std::uint64_t size = request.http.content_length.value_or(kMaxBodySize);
+  if (size <= kMaxSmallBodySize) co_return MemoryPool::Reservation();
+  std::optional<Session> session;
+  DODECA_CO_RETURN_IF_ERROR(co_await authenticator_.find_key(
+      authorization.access_key_id, request.find_header(kSessionTokenHeader), session));
+  Result<MemoryPool::Reservation> reservation = co_await body_pool_.reserve(kMaxBodySize);
+  DODECA_CO_RETURN_IF_ERROR(reservation);
+  co_return std::move(*reservation);
+}
+
 Task<S3Result<HttpResponse>> IdentityService::run_operation(HttpExchange& exchange,
                                                             AccessRecord& record,
-                                                            WriteRequester& requester) {
+                                                            WriteRequester& requester,
+                                                            RateLimiter& rate_limiter) {
+  S3Request request = *record.request;
+  S3Result<Authorization> authorization =
+      parse_identity_authorization(request, region_, record.runtime.get_wall_time());
+  DODECA_CO_RETURN_IF_ERROR(authorization);
+  record.access_key_id = authorization->access_key_id;
+  // The signature covers the body, so it is read first. Meanwhile the client cannot hold a
+  // connection.
+  exchange.set_replaceable(true);
+  const auto reservation = co_await reserve_body(request, *authorization);
+  DODECA_CO_RETURN_IF_ERROR(reservation);
   const S3Result<std::string> body = co_await read_body(exchange);
   DODECA_CO_RETURN_IF_ERROR(body);
+  exchange.set_replaceable(false);
   Digest digest(DigestAlgorithm::kSha256);
   digest.update(*body);
   const std::string payload_hash = encode_hex(digest.finish());
+  authorization->payload_hash = payload_hash;
   const WallTime now = record.runtime.get_wall_time();
-  S3Request request = *record.request;
-  const S3Result<Authorization> authorization =
-      parse_identity_authorization(request, payload_hash, region_, now);
-  DODECA_CO_RETURN_IF_ERROR(authorization);
-  record.access_key_id = authorization->access_key_id;
   S3Result<Credentials> credentials = co_await authenticator_.authenticate(
       *authorization, {request, request.find_header(kSessionTokenHeader)}, now);
   DODECA_CO_RETURN_IF_ERROR(credentials);
   record.set_principal(credentials->principal);
+  if (credentials->principal.has_rate()) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await rate_limiter.wait_for_request(credentials->principal, record, exchange));
+  }
 
   std::optional<std::vector<QueryParameter>> parameters = parse_query(*body);
   if (!parameters)

@@ -3,7 +3,9 @@
 #include "cluster/cluster_connection.h"
 #include "s3/abandonment/write_requester.h"
 #include "s3/authentication/authenticator.h"
+#include "s3/limits/rate_limiter.h"
 #include "s3/reporting/access_log.h"
+#include "s3/transfer/memory_budget.h"
 
 namespace dodeca::s3 {
 
@@ -18,13 +20,19 @@ class IdentityService {
 
   // Serves record.request.
   Task<S3Result<HttpResponse>> run_operation(HttpExchange& exchange, AccessRecord& record,
-                                             WriteRequester& requester);
+                                             WriteRequester& requester, RateLimiter& rate_limiter);
 
  private:
+  static constexpr std::size_t kBodyPoolSize = 2 << 20;
+
+  Task<S3Result<MemoryPool::Reservation>> reserve_body(const S3Request& request,
+                                                       const Authorization& authorization);
+
   Backend& backend_;
   ClusterConnection& connection_;
   std::string region_;
   Authenticator authenticator_{backend_};
+  MemoryPool body_pool_{connection_.get_runtime(), kBodyPoolSize};
 };
 
 // Their error document differs from that of S3.

@@ -73,7 +73,7 @@ Task<S3Status> assume_role(IdentityContext& context) {
   xml.close_element();
   xml.open_element("AssumedRoleUser");
   xml.add_element("Arn", make_session_arn(session->role, session->name));
-  xml.add_element("AssumedRoleId", fmt::format("{:016X}:{}", session->role_id, session->name));
+  xml.add_element("AssumedRoleId", format_identity_id(session->role_id, session->name));
   co_return {};
 }
 
@@ -82,7 +82,10 @@ Task<S3Status> get_caller_identity(IdentityContext& context) {
   context.result.add_element("Arn", principal.session_name.empty()
                                         ? make_iam_arn(principal.name)
                                         : make_session_arn(principal.name, principal.session_name));
-  context.result.add_element("UserId", context.record.access_key_id);
+  context.result.add_element(
+      "UserId", principal.is_root()
+                    ? std::string(kAccountId)
+                    : format_identity_id(principal.identity_id, principal.session_name));
   context.result.add_element("Account", kAccountId);
   co_return {};
 }

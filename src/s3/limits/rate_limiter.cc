@@ -55,6 +55,15 @@ S3Result<TimePoint> RateLimiter::reserve_request(const Principal& principal, Tim
   return schedule.request_time = time;
 }
 
+Task<S3Status> RateLimiter::wait_for_request(const Principal& principal, AccessRecord& record,
+                                             HttpExchange& exchange) {
+  const S3Result<TimePoint> turn = reserve_request(principal, record.runtime.get_time());
+  record.is_rate_limited = !turn;
+  DODECA_CO_RETURN_IF_ERROR(turn);
+  co_await wait_for_turn(record.runtime, exchange, *turn);
+  co_return {};
+}
+
 TimePoint RateLimiter::reserve_bytes(const std::string& user, std::uint64_t bytes_per_second,
                                      std::uint64_t size, TimePoint now) {
   const std::lock_guard lock(mutex_);

@@ -5,6 +5,7 @@
 
 #include "runtime/runtime.h"
 #include "s3/authorization/principal.h"
+#include "s3/reporting/access_log.h"
 #include "s3/request/s3_error.h"
 
 namespace dodeca::s3 {
@@ -14,6 +15,9 @@ class RateLimiter {
  public:
   // Returns when the request may begin, or SlowDown if the user's earlier ones are too far behind.
   S3Result<TimePoint> reserve_request(const Principal& principal, TimePoint now);
+  // Waits for that time, or marks `record` as refused by a rate.
+  Task<S3Status> wait_for_request(const Principal& principal, AccessRecord& record,
+                                  HttpExchange& exchange);
   // Returns when the bytes may pass. Requires: bytes_per_second > 0.
   TimePoint reserve_bytes(const std::string& user, std::uint64_t bytes_per_second,
                           std::uint64_t size, TimePoint now);

@@ -4,11 +4,14 @@
 // and an entry in routing/route_table.cc.
 
 #include "s3/abandonment/write_requester.h"
+#include "s3/limits/buffer_share.h"
+#include "s3/limits/quota_enforcer.h"
 #include "s3/operations/bucket_lookup.h"
 #include "s3/reporting/access_log.h"
 #include "s3/request/xml.h"
 #include "s3/transfer/memory_budget.h"
 #include "s3/transfer/payload.h"
+#include "s3/transfer/stripe_buffer.h"
 
 namespace dodeca::s3 {
 
@@ -47,6 +50,10 @@ struct OperationContext {
   Task<Status> wait_for_leader() const;
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
   Task<S3Status> reserve_memory(std::uint64_t size);
+  // The first step of reserve_memory. Requires: buffer_claim.is_active().
+  Task<S3Status> wait_for_buffer_share(std::size_t size);
+  // Returns the memory for the stripes of an upload, after reserve_memory.
+  StripeBuffer reserve_stripe(std::optional<std::uint64_t> blob_size);
   // Reads and verifies the body.
   Task<S3Result<std::string>> read_body(std::size_t max_size, PayloadOptions options = {});
   // Returns nothing if the body is empty.
@@ -64,8 +71,10 @@ struct OperationContext {
   SignatureChain signatures;
   const KeyScope& key_scope;  // Of `access`.
   Authorizer& access;
-  const BytePacer& pacer;  // An operation paces what it writes, and the service the response.
-  BucketId bucket_id{};    // Set if the route requires an existing bucket.
+  const BytePacer& pacer;   // An operation paces what it writes, and the service the response.
+  QuotaReservation& quota;  // An operation reserves each object or part that it writes.
+  BufferShare::Claim& buffer_claim;
+  BucketId bucket_id{};  // Set if the route requires an existing bucket.
   MemoryBudget::Reservation reservation;
   FormUpload* form = nullptr;  // Set if `request` stands for a form upload.
 };

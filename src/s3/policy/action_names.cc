@@ -48,6 +48,8 @@ constexpr auto kObjectActions = std::to_array<ObjectAction>({
     {"s3:DeleteObjectTagging", "s3:DeleteObjectVersionTagging"},
     {"s3:GetObjectAcl", "s3:GetObjectVersionAcl"},
     {"s3:GetObjectAttributes", "s3:GetObjectVersionAttributes"},
+    {"s3:GetObjectLegalHold", "s3:GetObjectLegalHold"},
+    {"s3:GetObjectRetention", "s3:GetObjectRetention"},
     {"s3:GetObjectTagging", "s3:GetObjectVersionTagging"},
     {"s3:PutObjectAcl", "s3:PutObjectVersionAcl"},
     {"s3:PutObjectTagging", "s3:PutObjectVersionTagging"},

@@ -191,11 +191,12 @@ Result<Condition::Operand> Condition::parse_operand(const std::string& text,
 }
 
 bool Condition::matches_operand(std::string_view value, const Operand& operand,
-                                std::string_view user_name) const {
+                                MatchContext& context) const {
   if (const auto* pattern = std::get_if<Pattern>(&operand)) {
-    return operator_->comparison == kEqualIgnoringCase
-               ? pattern->matches(convert_to_lowercase(value), convert_to_lowercase(user_name))
-               : pattern->matches(value, user_name);
+    if (operator_->comparison != kEqualIgnoringCase) return pattern->matches(value, context);
+    context.remaining_step_count -= std::ssize(value);
+    return !context.is_exhausted() &&
+           pattern->matches(convert_to_lowercase(value), convert_to_lowercase(context.user_name));
   }
   if (const auto* network = std::get_if<IpNetwork>(&operand)) {
     const std::optional<IpAddress> address = parse_ip_address(value);
@@ -208,7 +209,7 @@ bool Condition::matches_operand(std::string_view value, const Operand& operand,
   return operator_->comparison == (*number < limit ? kLess : kGreater);
 }
 
-Match Condition::evaluate(const ConditionSource& source, std::string_view user_name) const {
+Match Condition::evaluate(const ConditionSource& source, MatchContext& context) const {
   std::optional<ConditionValues> values = source.find_values(key_);
   if (!values) return Match::kUnknown;
   if (operator_->comparison == kAbsent)
@@ -222,7 +223,7 @@ Match Condition::evaluate(const ConditionSource& source, std::string_view user_n
     if (value.size() > kMaxValueSize) return Match::kUnknown;
     match_count +=
         operator_->is_negated != std::ranges::any_of(operands_, [&](const auto& operand) {
-          return matches_operand(value, operand, user_name);
+          return matches_operand(value, operand, context);
         });
   }
   return make_match(quantifier_ == Quantifier::kAllValues ? match_count == values->size()
@@ -234,12 +235,14 @@ bool Condition::excludes_public() const {
       operator_->comparison == kAbsent) {
     return false;
   }
+  MatchContext context;
   return std::ranges::all_of(operands_, [&](const Operand& operand) {
     // S3's bounds for a network that is not public.
     if (const auto* network = std::get_if<IpNetwork>(&operand))
       return network->prefix_length >= (network->address.is_version4() ? 8U : 32U);
     return (key_.id == kPrincipalAccount || key_.id == kPrincipalArn || key_.id == kUserName) &&
-           std::get<Pattern>(operand).is_literal() && !matches_operand("anonymous", operand, "");
+           std::get<Pattern>(operand).is_literal() &&
+           !matches_operand("anonymous", operand, context);
   });
 }
 

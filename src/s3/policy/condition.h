@@ -56,7 +56,7 @@ class Condition {
   static Result<Condition> parse(std::string_view operator_name, std::string_view key_name,
                                  const std::vector<std::string>& operands, bool has_variables);
 
-  Match evaluate(const ConditionSource& source, std::string_view user_name) const;
+  Match evaluate(const ConditionSource& source, MatchContext& context) const;
   // Whether only fixed principals or networks satisfy it, so that its statement is not public.
   bool excludes_public() const;
   ConditionKeyId get_key_id() const { return key_.id; }
@@ -66,8 +66,7 @@ class Condition {
   using Operand = std::variant<Pattern, std::int64_t, IpNetwork>;
 
   Result<Operand> parse_operand(const std::string& text, bool has_variables) const;
-  bool matches_operand(std::string_view value, const Operand& operand,
-                       std::string_view user_name) const;
+  bool matches_operand(std::string_view value, const Operand& operand, MatchContext& context) const;
 
   const ConditionOperator* operator_ = nullptr;
   Quantifier quantifier_ = Quantifier::kNone;

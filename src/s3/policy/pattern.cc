@@ -18,10 +18,11 @@ void remove_first_character(std::string_view& text) {
 }
 
 // After a mismatch, it suffices that the last kAnyText takes one more character.
-bool match_symbols(std::string_view symbols, std::string_view text) {
+bool match_symbols(std::string_view symbols, std::string_view text, MatchContext& context) {
   std::optional<std::string_view> retry_symbols;
   std::string_view retry_text;
   while (!text.empty()) {
+    if (--context.remaining_step_count < 0) return false;
     if (symbols.starts_with(kAnyText)) {
       symbols.remove_prefix(1);
       if (symbols.empty()) return true;
@@ -71,15 +72,16 @@ Result<Pattern> Pattern::parse(std::string_view text, PatternSyntax syntax) {
   return pattern;
 }
 
-bool Pattern::matches(std::string_view text, std::string_view user_name) const {
-  if (symbols_.find(kUserName) == symbols_.npos) return match_symbols(symbols_, text);
-  return !user_name.empty() && match_symbols(expand_user_name(user_name), text);
+bool Pattern::matches(std::string_view text, MatchContext& context) const {
+  if (symbols_.find(kUserName) == symbols_.npos) return match_symbols(symbols_, text, context);
+  return !context.user_name.empty() &&
+         match_symbols(expand_user_name(context.user_name), text, context);
 }
 
-Match Pattern::match_prefix(std::string_view prefix, std::string_view user_name) const {
-  if (user_name.empty() && symbols_.find(kUserName) != symbols_.npos) return Match::kNo;
-  const std::string symbols = expand_user_name(user_name);
-  if (symbols.ends_with(kAnyText) && match_symbols(symbols, prefix)) return Match::kYes;
+Match Pattern::match_prefix(std::string_view prefix, MatchContext& context) const {
+  if (context.user_name.empty() && symbols_.find(kUserName) != symbols_.npos) return Match::kNo;
+  const std::string symbols = expand_user_name(context.user_name);
+  if (symbols.ends_with(kAnyText) && match_symbols(symbols, prefix, context)) return Match::kYes;
   for (const char symbol : symbols) {
     if (prefix.empty() || symbol == kAnyText) return Match::kUnknown;
     if (symbol == kAnyCharacter) {

@@ -22,30 +22,31 @@ bool matches_principal(const Statement& statement, std::string_view principal) {
   });
 }
 
-Match match_resource(const PolicyElement<Pattern>& resources, const PolicyRequest& request) {
+Match match_resource(const PolicyElement<Pattern>& resources, const PolicyRequest& request,
+                     MatchContext& context) {
   Match match = Match::kNo;
   for (const Pattern& arn : resources.entries) {
     match = std::max(match, request.is_resource_prefix
-                                ? arn.match_prefix(request.resource, request.user_name)
-                                : make_match(arn.matches(request.resource, request.user_name)));
+                                ? arn.match_prefix(request.resource, context)
+                                : make_match(arn.matches(request.resource, context)));
     if (match == Match::kYes) break;
   }
   return resources.is_negated ? negate_match(match) : match;
 }
 
 Match match_statement(const Statement& statement, const PolicyRequest& request,
-                      std::string_view lowercase_action) {
+                      std::string_view lowercase_action, MatchContext& context) {
   const auto matches_action = [&](const Pattern& name) { return name.matches(lowercase_action); };
   if (!matches_principal(statement, request.principal) ||
       !matches_element(statement.actions, matches_action)) {
     return Match::kNo;
   }
-  Match match = match_resource(statement.resources, request);
+  Match match = match_resource(statement.resources, request, context);
   for (const Condition& condition : statement.conditions) {
     if (match == Match::kNo) break;
-    match = std::min(match, condition.evaluate(request.conditions, request.user_name));
+    match = std::min(match, condition.evaluate(request.conditions, context));
   }
-  return match;
+  return context.is_exhausted() ? Match::kUnknown : match;
 }
 
 }  // namespace
@@ -53,9 +54,11 @@ Match match_statement(const Statement& statement, const PolicyRequest& request,
 Verdict evaluate_policy(const Policy& policy, const PolicyRequest& request) {
   const std::string action = convert_to_lowercase(request.action);
   Verdict verdict;
+  MatchContext context{request.user_name};
   for (const Statement& statement : policy.statements) {
     Match& match = statement.is_denial ? verdict.denial : verdict.allowance;
-    if (match != Match::kYes) match = std::max(match, match_statement(statement, request, action));
+    if (match != Match::kYes)
+      match = std::max(match, match_statement(statement, request, action, context));
   }
   return verdict;
 }

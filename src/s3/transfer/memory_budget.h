@@ -51,6 +51,11 @@ class MemoryBudget {
   std::optional<Reservation> try_reserve(std::size_t size) {
     return select_pool(size).try_reserve(size);
   }
+  // Whether `size` is reserved in the pool of the large requests.
+  static bool is_large(std::size_t size) { return size > kMaxSmallSize; }
+  bool has_free_space(bool is_large, std::size_t size) {
+    return (is_large ? large_pool_ : small_pool_).try_reserve(size).has_value();
+  }
   // A read may use free space of the small requests, but never waits for them: a write keeps its
   // buffer for seconds while the cluster cannot write.
   Task<Result<Reservation>> reserve_for_read(std::size_t size) {
@@ -70,9 +75,7 @@ class MemoryBudget {
   friend class DownloadWindow;
   static constexpr std::size_t kMaxSmallSize = 2 << 20;
 
-  MemoryPool& select_pool(std::size_t size) {
-    return size <= kMaxSmallSize ? small_pool_ : large_pool_;
-  }
+  MemoryPool& select_pool(std::size_t size) { return is_large(size) ? large_pool_ : small_pool_; }
   Task<Result<Reservation>> reserve_or_borrow(MemoryPool& own_pool, std::size_t size);
 
   MemoryPool read_pool_;

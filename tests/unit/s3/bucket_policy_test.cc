@@ -307,6 +307,17 @@ TEST_F(BucketPolicyTest, PublicAclOpensOneObjectAndNoCopyOfIt) {
   EXPECT_EQ(get_anonymous_outcome({"GET", "/bucket/b"}), kDenied);
 }
 
+TEST_F(BucketPolicyTest, OwnerCannotGetALesserGrant) {
+  for (const auto& [permission, expected_outcome] :
+       Headers{{"READ", "501 NotImplemented"}, {"FULL_CONTROL", "200"}}) {
+    const std::string body = fmt::format(
+        "<AccessControlPolicy><AccessControlList><Grant><Grantee><ID>dodeca</ID></Grantee>"
+        "<Permission>{}</Permission></Grant></AccessControlList></AccessControlPolicy>",
+        permission);
+    EXPECT_EQ(get_outcome({"PUT", "/bucket/private/a?acl=", {}, body}), expected_outcome);
+  }
+}
+
 TEST_F(BucketPolicyTest, EachSettingOfThePublicAccessBlockHasItsEffect) {
   const std::string statement = make_statement("Allow", "s3:GetObject", "bucket/public/*");
   const Request acl_request{"PUT", "/bucket/b", {{"x-amz-acl", "public-read"}}};

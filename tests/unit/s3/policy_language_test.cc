@@ -61,11 +61,26 @@ TEST(PatternTest, MatchesAllOrSomeOrNoTextsWithAPrefix) {
       {"*", kYes},          {"a?n/*", kYes},  {"${aws:username}*", kYes},
       {"ann/a*", kUnknown}, {"*b", kUnknown}, {"ann/?", kUnknown},
       {"ann", kNo},         {"anna/*", kNo},  {"b*", kNo}};
+  MatchContext context{"ann"};
   for (const auto& [pattern, expected_match] : cases) {
-    EXPECT_EQ(Pattern::parse(pattern, {.has_variables = true})->match_prefix("ann/", "ann"),
+    EXPECT_EQ(Pattern::parse(pattern, {.has_variables = true})->match_prefix("ann/", context),
               expected_match)
         << pattern;
   }
+}
+
+TEST(PatternTest, PolicyHasNoResultAfterItsLimitOfSteps) {
+  const Policy policy =
+      parse_policy(
+          make_conditional_policy(fmt::format(
+              R"("StringNotLike": {{"aws:Referer": ["*{0}b", "*{0}c"]}})", std::string(1000, 'a'))),
+          PolicyKind::kBucket)
+          .value();
+  FixedValues source;
+  source.values = {std::string(2048, 'd')};
+  EXPECT_EQ(evaluate_policy(policy, {"", "s3:GetObject", "a", source}).allowance, Match::kYes);
+  source.values = {std::string(2048, 'a')};
+  EXPECT_EQ(evaluate_policy(policy, {"", "s3:GetObject", "a", source}).allowance, Match::kUnknown);
 }
 
 TEST(PolicyParserTest, RefusesWhatItWouldNotHonor) {

@@ -79,6 +79,71 @@ TEST_F(UserTest, RequestRateDelaysAndThenRefusesOnlyItsUser) {
   EXPECT_EQ(traffic.get_statistics(RequestClass::kRead).server_error_count, 0);
 }
 
+TEST_F(UserTest, PacedUploadsLeaveBuffersToOtherClients) {
+  backend_.committed_map.identities["user/ann"].limits[kByteRateLimit] = 1;
+  refresh_map();
+  // Each would hold its buffer while the rate delays its body. Together they exceed the pool.
+  const std::string body(512 << 10, 'a');
+  for (int index = 0; index < 12; ++index) {
+    TestConnection& connection = connections_.emplace_back(simulator_, client_process_, address_2_);
+    ASSERT_TRUE(connection.send_bytes(format_header(
+        {.method = "PUT", .target = "/bucket/paced", .body = body, .access_key_id = "ANN"})));
+  }
+  simulator_.run_for(100ms);
+  const TimePoint start_time = simulator_.get_time();
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/other", {}, body}), "200");
+  EXPECT_LT(simulator_.get_time() - start_time, 1s);
+  EXPECT_EQ(connections_.back().read_response().get_outcome(), "503 SlowDown");
+}
+
+TEST_F(UserTest, ConditionsOfAPartAndACompletionHaveTheValuesOfTheirUpload) {
+  backend_.committed_map.identities["user/ann"].policies = {{"all", R"({"Statement": [
+      {"Effect": "Allow", "Action": "s3:GetObject", "Resource": "*"},
+      {"Effect": "Allow", "Action": "s3:PutObject", "Resource": "*", "Condition": {"StringEquals": {
+          "s3:x-amz-acl": "bucket-owner-full-control", "s3:x-amz-storage-class": "STANDARD",
+          "s3:RequestObjectTag/team": "news"}}}]})"}};
+  refresh_map();
+  // rclone creates the bucket first, without those headers.
+  EXPECT_EQ(get_outcome({.method = "PUT", .target = "/bucket", .access_key_id = "ANN"}), "200");
+  const Headers required_headers{{"x-amz-acl", "bucket-owner-full-control"},
+                                 {"x-amz-storage-class", "STANDARD"},
+                                 {"x-amz-tagging", "team=news"}};
+  for (const std::string omitted_name : {"x-amz-acl", "x-amz-storage-class", "x-amz-tagging", ""}) {
+    Headers headers = required_headers;
+    headers.erase(omitted_name);
+    const std::string id =
+        send_request({"POST", "/bucket/new?uploads=", headers}).select_texts("//UploadId").at(0);
+    const Request completion{
+        "POST",
+        "/bucket/new?uploadId=" + id,
+        {},
+        "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"
+        "0cc175b9c0f1b6a831c399e269772661</ETag></Part></CompleteMultipartUpload>"};
+    // The headers of a part do not count.
+    for (Request request :
+         {Request{"PUT", "/bucket/new?partNumber=1&uploadId=" + id, required_headers, "a"},
+          Request{"PUT",
+                  "/bucket/new?partNumber=2&uploadId=" + id,
+                  {{"x-amz-copy-source", "bucket/key"}}},
+          completion, completion}) {
+      request.access_key_id = "ANN";
+      EXPECT_EQ(get_outcome(request), omitted_name.empty() ? "200" : "403 AccessDenied")
+          << omitted_name << " " << request.target;
+    }
+  }
+}
+
+TEST(IdentityChangeTest, NewNameMustDifferInMoreThanCase) {
+  ClusterMap map;
+  map.identities = {{"user/ann", {}}, {"user/Ann", {}}};
+  const auto check_name = [&](const char* name) {
+    return check_identity_limits({.name = name, .value = Identity()}, map);
+  };
+  EXPECT_TRUE(has_error_code(check_name("user/ANN"), ErrorCode::kAlreadyExists));
+  EXPECT_TRUE(check_name("user/Ann"));
+  EXPECT_TRUE(check_name("role/ANN"));
+}
+
 TEST(IdentityChangeTest, DelayedChangeUndoesNoLaterOne) {
   ClusterMap map{.epoch = 5};
   const auto apply_change = [&](const IdentityChange& change) {

@@ -69,15 +69,22 @@ const XmlElement& get_child(const XmlElement& parent, std::string_view name) {
 // Returns the canned ACL that has these grants. The owner always has full control.
 S3Result<std::string> convert_grants(const XmlElement& root) {
   std::string acl = "private";
+  bool has_owner_grant = false;
+  bool has_full_control = false;
   for (const XmlElement& grant : get_child(root, "AccessControlList").children) {
     const XmlElement& grantee = get_child(grant, "Grantee");
-    if (get_child(grantee, "ID").text == kOwnerId) continue;
+    if (get_child(grantee, "ID").text == kOwnerId) {
+      has_owner_grant = true;
+      has_full_control |= get_child(grant, "Permission").text == "FULL_CONTROL";
+      continue;
+    }
     const auto* const group =
         std::ranges::find(kGroupAcls, get_child(grantee, "URI").text, &GroupAcl::group_uri);
     if (group == kGroupAcls.end() || get_child(grant, "Permission").text != "READ")
       return make_unsupported_acl_error();
     if (acl != kPublicReadAcl) acl = group->name;
   }
+  if (has_owner_grant && !has_full_control) return make_unsupported_acl_error();
   return acl;
 }
 

@@ -13,7 +13,6 @@
 #include "s3/request/preconditions.h"
 #include "s3/request/range_headers.h"
 #include "s3/request/write_conditions.h"
-#include "s3/transfer/stripe_buffer.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -84,7 +83,9 @@ Task<S3Status> reserve_copy_buffers(OperationContext& context, ObjectReader& rea
   const auto [begin, end] = reader.get_interval();
   const std::uint64_t size =
       std::min(end - begin, kMaxReaderBufferSize) + get_upload_window_size(end - begin);
-  if (auto reservation = context.memory_budget.try_reserve(size)) {
+  if (auto reservation = context.buffer_claim.is_active()
+                             ? std::nullopt
+                             : context.memory_budget.try_reserve(size)) {
     context.reservation = std::move(*reservation);
     co_return {};
   }
@@ -249,6 +250,8 @@ Task<S3Result<std::optional<HttpResponse>>> link_version_after_head(OperationCon
       co_await compute_requested_checksum(context, reader);
   DODECA_CO_RETURN_IF_ERROR(checksum);
   WriteRecord copy = reader.get_record();
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await context.quota.reserve_write(context.get_object_key(), copy.get_object_size()));
   ObjectAttributes& attributes = copy.version->attributes;
   DODECA_CO_RETURN_IF_ERROR(apply_self_copy(context, *checksum, attributes));
   S3Result<Boxed<ObjectLock>> lock = co_await parse_lock_headers(context);
@@ -314,9 +317,11 @@ bool must_order_copy(OperationContext& context, const ObjectReader& reader) {
 // Writes an object or a part. `algorithm` may be null.
 OperationTask store_copy(OperationContext& context, ObjectReader& reader, ObjectKey key,
                          Metadata metadata, const ChecksumAlgorithm* algorithm) {
-  DODECA_CO_RETURN_IF_ERROR(co_await reserve_copy_buffers(context, reader));
+  DODECA_CO_RETURN_IF_ERROR(validate_copied_size(reader));
   const auto [begin, end] = reader.get_interval();
-  const StripeBuffer stripe_buffer(context.memory_budget, end - begin);
+  DODECA_CO_RETURN_IF_ERROR(co_await context.quota.reserve_write(key, end - begin));
+  DODECA_CO_RETURN_IF_ERROR(co_await reserve_copy_buffers(context, reader));
+  const StripeBuffer stripe_buffer = context.reserve_stripe(end - begin);
   const bool is_part = key.kind == KeyKind::kPart;
   S3Result<Boxed<ObjectLock>> lock = co_await parse_lock_headers(context);
   DODECA_CO_RETURN_IF_ERROR(lock);
@@ -359,6 +364,8 @@ bool can_link_source(OperationContext& context, const WriteRecord& source,
 OperationTask link_copy(OperationContext& context, ObjectReader& reader, Metadata metadata,
                         const ChecksumAlgorithm* algorithm) {
   const WriteRecord& source = reader.get_record();
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await context.quota.reserve_write(context.get_object_key(), source.get_object_size()));
   ObjectAttributes attributes{source.version->attributes.etag, context.runtime.get_wall_time(),
                               metadata};
   std::vector<PartRun> part_runs;

@@ -44,11 +44,11 @@ Task<S3Result<Boxed<ObjectLock>>> parse_lock_headers(OperationContext& context) 
   co_return Boxed(lock);
 }
 
-void add_lock_headers(OperationContext& context, const ObjectLock& lock, HttpResponse& response) {
+void add_lock_headers(OperationContext& context, const ObjectAttributes& attributes,
+                      HttpResponse& response) {
+  const ObjectLock& lock = *attributes.lock;
   const auto may_read = [&](std::string_view action) {
-    return context.access
-        .authorize({{action, AccessLevel::kRead}, context.request.bucket, context.request.key})
-        .has_value();
+    return context.access.authorize_attribute_read(action, attributes).has_value();
   };
   if (lock.retention.mode != RetentionMode::kNone && may_read("s3:GetObjectRetention")) {
     response.add_header(kLockModeHeader, format_retention_mode(lock.retention.mode));

@@ -15,7 +15,8 @@ Task<S3Status> require_object_lock(OperationContext& context);
 // Returns the lock that a request for a new object names.
 Task<S3Result<Boxed<ObjectLock>>> parse_lock_headers(OperationContext& context);
 // Adds the headers that the principal may read.
-void add_lock_headers(OperationContext& context, const ObjectLock& lock, HttpResponse& response);
+void add_lock_headers(OperationContext& context, const ObjectAttributes& attributes,
+                      HttpResponse& response);
 
 std::optional<RetentionMode> parse_retention_mode(std::string_view text);
 std::string_view format_retention_mode(RetentionMode mode);

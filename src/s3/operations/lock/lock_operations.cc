@@ -146,7 +146,11 @@ OperationTask put_object_retention(OperationContext& context) {
   DODECA_CO_RETURN_IF_ERROR(co_await require_object_lock(context));
   const S3Result<Retention> retention = parse_retention(*root, context.runtime.get_wall_time());
   DODECA_CO_RETURN_IF_ERROR(retention);
-  co_return co_await change_lock(context, [&](ObjectLock& lock) { lock.retention = *retention; });
+  co_return co_await change_lock(context, [&](ObjectLock& lock) {
+    // A default retention ends within a second, whose fraction no response states.
+    const WallTime date = std::exchange(lock.retention, *retention).retain_until;
+    if (retention->retain_until == truncate_to_seconds(date)) lock.retention.retain_until = date;
+  });
 }
 
 OperationTask get_object_legal_hold(OperationContext& context) {

@@ -2,6 +2,7 @@
 
 #include "http/dates.h"
 #include "s3/abandonment/keep_alive.h"
+#include "s3/authorization/request_conditions.h"
 #include "s3/checksum/checksum_headers.h"
 #include "s3/operations/lock/lock_headers.h"
 #include "s3/operations/multipart/completion.h"
@@ -63,6 +64,8 @@ Task<S3Result<CompletionRequest>> read_completion(OperationContext& context) {
 OperationTask run_completion(OperationContext& context, const ObjectKey& upload_key,
                              const CompletionRequest& completion) {
   const S3Request& request = context.request;
+  // A repeated completion succeeds without the assembler, and so regardless of the quota.
+  const S3Status quota_status = co_await context.quota.reserve_completion(context.get_object_key());
   const PartRange range{completion.parts.front().number, completion.parts.back().number};
   DODECA_CO_RETURN_IF_ERROR(
       co_await context.reserve_memory((range.last - range.first + 1) * kReservedSizePerPart));
@@ -70,7 +73,9 @@ OperationTask run_completion(OperationContext& context, const ObjectKey& upload_
   WriteConditions conditions(context);
   std::optional<S3Error> rejection;
   const auto assembler = [&](const OpenUpload& upload) {
-    return assemble_object(completion, upload, context.runtime.get_wall_time())
+    return quota_status
+        .and_then(
+            [&] { return assemble_object(completion, upload, context.runtime.get_wall_time()); })
         .map_error([&](const S3Error& error) {
           rejection = error;
           return Error{ErrorCode::kInvalidArgument, error.message};
@@ -108,8 +113,12 @@ OperationTask create_multipart_upload(OperationContext& context) {
   const S3Result<UploadChecksum> checksum = parse_upload_checksum(request);
   DODECA_CO_RETURN_IF_ERROR(checksum);
   store_upload_checksum(*checksum, *metadata);
+  store_upload_conditions(request, *metadata);
   S3Result<Boxed<ObjectLock>> lock = co_await parse_lock_headers(context);
   DODECA_CO_RETURN_IF_ERROR(lock);
+  // The client need not send the parts of an object that does not fit.
+  DODECA_CO_RETURN_IF_ERROR(co_await context.quota.reserve_write(context.get_object_key(), 0));
+  context.quota.cancel();
   const Result<UploadId> upload_id = co_await context.get_object_client().create_upload(
       context.get_object_key(), {.modification_time = context.runtime.get_wall_time(),
                                  .metadata = std::move(*metadata),

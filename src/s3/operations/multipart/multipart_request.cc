@@ -46,6 +46,19 @@ S3Failure convert_upload_error(const Error& error, const S3Request& request) {
   return error.code == ErrorCode::kNotFound ? make_missing_upload_error(request) : S3Failure(error);
 }
 
+Task<S3Result<Metadata>> read_upload_metadata(OperationContext& context) {
+  const S3Result<ObjectKey> upload_key = parse_upload_key(context);
+  DODECA_CO_RETURN_IF_ERROR(upload_key);
+  Result<WriteRecord> record = co_await context.get_object_client().get_record(*upload_key);
+  if (has_error_code(record, ErrorCode::kNotFound)) {
+    record = co_await context.get_object_client().get_record(context.get_object_key());
+    if (record && record->version->attributes.upload_id != upload_key->upload_id)
+      co_return make_missing_upload_error(context.request);
+  }
+  if (!record) co_return convert_upload_error(record.error(), context.request);
+  co_return std::move(record->version->attributes.metadata);
+}
+
 S3Result<std::optional<std::uint32_t>> parse_part_number(const S3Request& request) {
   const std::optional<std::string_view> text = request.find_parameter("partNumber");
   if (!text) return std::nullopt;

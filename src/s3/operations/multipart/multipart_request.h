@@ -4,6 +4,7 @@
 
 #include "object/multipart/multipart.h"
 #include "s3/operations/operations.h"
+#include "s3/request/object_metadata.h"
 
 namespace dodeca::s3 {
 
@@ -13,6 +14,9 @@ std::optional<UploadId> parse_upload_id(std::string_view text);
 S3Result<ObjectKey> parse_upload_key(const OperationContext& context);
 // Converts an error of a function in object/multipart/multipart.h.
 S3Failure convert_upload_error(const Error& error, const S3Request& request);
+
+// Returns the metadata of the upload that the request names, or of the object that it has become.
+Task<S3Result<Metadata>> read_upload_metadata(OperationContext& context);
 
 // Returns nothing if the request has no partNumber.
 S3Result<std::optional<std::uint32_t>> parse_part_number(const S3Request& request);

@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::size_t kMaxDeletionCount = 1000;
 constexpr int kConcurrentDeletionCount = 32;
+// A costly policy takes milliseconds per key, during which the thread's other requests wait.
+constexpr std::size_t kDecisionsPerTurn = 4;
 // Well below the 60 s after which the AWS clients abandon a request and repeat it.
 constexpr Duration kBatchTimeout = 15s;
 
@@ -212,8 +214,9 @@ OperationTask delete_objects(OperationContext& context) {
   if (!*root) co_return make_s3_error(kMalformedXml, "the request must have a Delete element");
   S3Result<DeletionBatch> batch = parse_batch(**root);
   DODECA_CO_RETURN_IF_ERROR(batch);
-  for (BatchEntry& deletion : batch->deletions) {
+  for (std::size_t count = 0; BatchEntry & deletion : batch->deletions) {
     if (!deletion.status) continue;
+    if (++count % kDecisionsPerTurn == 0) co_await context.runtime.yield_to_event_loop();
     deletion.status =
         context.access.authorize({.action = kDeleteObjectAction,
                                   .bucket = context.request.bucket,

@@ -92,7 +92,7 @@ S3Result<HttpResponse> describe_object(OperationContext& context, const WriteRec
   DODECA_RETURN_IF_ERROR(add_content_headers(request, attributes.metadata, response));
   add_version_header(context, *record.version, response);
   if (response.status == 304) return response;
-  if (!attributes.lock.is_default()) add_lock_headers(context, *attributes.lock, response);
+  if (!attributes.lock.is_default()) add_lock_headers(context, attributes, response);
 
   const std::uint64_t size = record.get_object_size();
   response.content_length = size;
@@ -126,7 +126,7 @@ S3Result<HttpResponse> describe_object(OperationContext& context, const WriteRec
     }
   }
   if (const std::size_t tag_count = get_tags(attributes.metadata).size();
-      tag_count > 0 && context.access.authorize_tag_read(attributes)) {
+      tag_count > 0 && context.access.authorize_attribute_read(kGetTagsAction.name, attributes)) {
     response.add_header("x-amz-tagging-count", std::to_string(tag_count));
   }
   return response;

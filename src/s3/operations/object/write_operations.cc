@@ -8,7 +8,6 @@
 #include "s3/operations/versioning/version_access.h"
 #include "s3/request/object_metadata.h"
 #include "s3/request/write_conditions.h"
-#include "s3/transfer/stripe_buffer.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -32,12 +31,14 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   const bool is_object = key.kind == KeyKind::kObject;
   const bool is_conditional = is_object && !conditions.empty();
   if (is_conditional) DODECA_CO_RETURN_IF_ERROR(co_await conditions.check_early());
+  DODECA_CO_RETURN_IF_ERROR(co_await context.quota.reserve_write(
+      key, context.form != nullptr ? 0 : get_stated_body_size(request.http)));
   DODECA_CO_RETURN_IF_ERROR(
       co_await context.reserve_memory(get_upload_window_size(payload->get_max_size())));
-  const StripeBuffer stripe_buffer(context.memory_budget, payload->get_expected_size());
+  const StripeBuffer stripe_buffer = context.reserve_stripe(payload->get_expected_size());
 
   const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
-      std::move(key), is_conditional ? conditions.make_condition() : nullptr, &context.requester);
+      key, is_conditional ? conditions.make_condition() : nullptr, &context.requester);
   stripe_buffer.select_layout(*writer);
   if (const std::uint64_t stripe_size = stripe_buffer.get_stripe_size())
     payload->hash_in_background(context.runtime, stripe_size);
@@ -52,6 +53,8 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   }
   if (context.form != nullptr)
     DODECA_CO_RETURN_IF_ERROR(co_await context.form->read_trailing_parts());
+  // The size may not have been stated, and other gateways may have filled the bucket meanwhile.
+  DODECA_CO_RETURN_IF_ERROR(co_await context.quota.reserve_write(std::move(key), size));
   DODECA_CO_RETURN_IF_ERROR(co_await context.requester.finish_request());
   const ObjectHasher::Hashes& hashes = payload->get_hashes();
   ObjectAttributes attributes =
