@@ -21,6 +21,7 @@
 | An owner restarts: 20 of 256 | It had forgotten the overtaking, and the repeated commit asked nobody | The repeated stage needs 7 proofs | `CommitThatAFenceRepeatsDoesNotUndoALaterConditionalWrite` |
 | A version is added and removed: 15 of 256 | Its commit erased the stalled write | A removable version erases nothing | `CommitInTransitDoesNotPassAConditionalWriteAfterARemovedVersion` |
 | The commit is on one reachable owner: 15 of 448 | The ballot reads 8 owners | The overtaking write asks all, and writes it back | `CommitOnOneReachableOwnerDoesNotUndoALaterConditionalWrite` |
+| A gateway is only cut off: 3 of 416 after the fixes above | By reading: two owners got the stage after the heal, and so had overtaken nothing | Owners refuse each commit below the overtaking ticket | `StageAndCommitInTransitDoNotUndoALaterConditionalWrite` |
 
 ## Open
 

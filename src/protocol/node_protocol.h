@@ -155,6 +155,9 @@ struct HistoryQuery {
   bool has_failed = false;             // The write no longer runs, and needs no answer.
   bool has_no_effect = false;          // With has_failed: it has sent no commit and no proposal.
   std::optional<QueueEntry> queue_entry;
+  // The write has overtaken a stalled one. So the owner refuses every unconditional commit below
+  // its ticket, also if the stage of that is still in transit.
+  bool refuses_lower_tags = false;
 };
 
 // By how much the latest other write of each kind arrived later. Negative if it arrived earlier,

@@ -18,6 +18,7 @@ import pytest
 from harness.cluster import JsonObject, wait_until
 from support.firewall import Firewall
 from support.half_close import HalfClosingClient
+from support.known_bugs import check_known_bug, expect_known_bug
 from support.objects import KIB, ObjectSet, compute_etag
 from support.observed_cluster import ClusterFactory, ObservedCluster
 from support.s3_client import HttpClient, presign_url
@@ -440,3 +441,37 @@ def test_requests_succeed_after_a_pause_that_exceeds_their_timeouts(
     client = HttpClient(cluster.read_description(), 1)
     assert client.send_request("HEAD", "/new-bucket").status == 404
     assert client.send_request("PUT", "/new-bucket").status == 200
+
+
+@expect_known_bug("L103")
+def test_pipelined_request_does_not_make_a_paused_write_look_new(
+    start_cluster: ClusterFactory, flags: list[str]
+) -> None:
+    cluster = start_cluster("--gateways=2", *flags)
+    objects = cluster.create_objects()
+    client = HttpClient(cluster.read_description(), 1)
+    assert client.send_request("HEAD", f"/{objects.bucket}").status == 200
+    with pause_second_gateway(cluster):
+        client.start_request("PUT", f"/{objects.bucket}/key", b"older")
+        time.sleep(CLIENT_TIMEOUT_SECONDS)
+        objects.put_object("key", KIB)
+        client.connection.sock.sendall(b"HEAD / HTTP/1.1\r\nHost: gateway\r\n\r\n")
+    client.connection.getresponse()
+    check_known_bug(objects.read_object("key") != b"older", "the paused PUT has undone a later one")
+
+
+# The gateway refuses the deletion if it is over 2 s old.
+@expect_known_bug("L103", is_deterministic=False)
+def test_paused_bucket_deletion_does_not_undo_a_later_creation(
+    start_cluster: ClusterFactory, flags: list[str]
+) -> None:
+    cluster = start_cluster("--gateways=2", *flags)
+    path = f"/{cluster.create_objects().bucket}"
+    clients = [HttpClient(cluster.read_description(), index) for index in range(2)]
+    assert clients[1].send_request("HEAD", path).status == 200
+    with pause_second_gateway(cluster):
+        clients[1].start_request("DELETE", path)
+        time.sleep(CLIENT_TIMEOUT_SECONDS)
+        assert clients[0].send_request("PUT", path).status == 200
+    status = clients[1].connection.getresponse().status
+    check_known_bug(status == 503, f"the paused DeleteBucket has got status={status}")

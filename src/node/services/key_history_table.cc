@@ -191,7 +191,9 @@ std::optional<KeyHistoryTable::Stage> KeyHistoryTable::add_stage(const PutWriteR
   };
   for (const std::uint64_t queue_id : result.queue_ids) {
     enter_queue(queue_id, queue_id != result.queue_ids.back(), request, ownership_time, now);
-    std::apply(add_ticket, histories_[queue_id % kHistoryCount].evicted_ticket);
+    const History& history = histories_[queue_id % kHistoryCount];
+    std::apply(add_ticket, history.evicted_ticket);
+    if (history.queue_id == queue_id) std::apply(add_ticket, history.min_commit_ticket);
     for (const PendingWrite& other : *queues_.find_value(queue_id)) {
       if (other.record_id != record.id)
         add_ticket(other.entry.ticket.epoch, other.entry.ticket.counter);
@@ -212,7 +214,7 @@ void KeyHistoryTable::finish_stage(const Stage& stage, TimePoint now, PutWriteRe
     add_queue_state(queue_id, *write, now, state);
   }
   response.has_earlier_write = state->predecessor_count > 0 || state->has_stalled_predecessor;
-  if (has_ticket) response.queue_state = std::move(state);
+  if (has_ticket) response.queue_state = state;
 }
 
 void KeyHistoryTable::add_queue_state(std::uint64_t queue_id, const PendingWrite& write,
@@ -257,16 +259,25 @@ std::optional<KeyHistoryTable::Commit> KeyHistoryTable::prepare_commit(
       record.key.kind == KeyKind::kVersion || !is_unversioned(version)};
 }
 
+bool KeyHistoryTable::is_overtaken(const Commit& commit) {
+  const std::uint64_t queue_id = commit.queue_ids.back();
+  const PendingWrite* const write = find_write(queue_id, commit.tag.id);
+  const History& history = histories_[queue_id % kHistoryCount];
+  return (write != nullptr && write->is_overtaken) ||
+         (history.queue_id == queue_id &&
+          TicketPrefix(commit.tag.epoch, commit.tag.counter) < history.min_commit_ticket);
+}
+
 Status KeyHistoryTable::admit_commit(const Commit& commit) {
+  if (commit.is_refusable && is_overtaken(commit)) {
+    count_rare_path("owner refuses an overtaken commit");
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the commit was delayed, and a later write of the key has overtaken it");
+  }
   if (commit.kind == WriteKind::kWithdrawal) return {};
   for (const std::uint64_t queue_id : commit.queue_ids) {
     PendingWrite* const write = find_write(queue_id, commit.tag.id);
     if (write == nullptr) continue;
-    if (write->is_overtaken && commit.is_refusable) {
-      count_rare_path("owner refuses an overtaken commit");
-      return make_error(ErrorCode::kAlreadyExists,
-                        "the commit was delayed, and a later write of the key has overtaken it");
-    }
     write->expiry_time = commit.receipt_time + kMaxSyncDuration;
     write->is_committing = true;
   }
@@ -364,11 +375,15 @@ KeyHistory KeyHistoryTable::answer_query(const GetTagRequest& request, TimePoint
       for (PendingWrite& other : *queues_.find_value(queue_id))
         other.is_overtaken |= !other.is_running(now) && is_predecessor(other, write);
     }
+    if (entry && query.refuses_lower_tags) {
+      TicketPrefix& min_ticket = take_history(queue_id).min_commit_ticket;
+      min_ticket = std::max(min_ticket, TicketPrefix(entry->ticket.epoch, entry->ticket.counter));
+    }
     add_queue_state(queue_id, write, now, state);
     add_delays(queue_id, query, now, result);
   }
   if (state) result.predecessor_count = state->predecessor_count;
-  if (entry) result.queue_state = std::move(state);
+  if (entry) result.queue_state = state;
   return result;
 }
 

@@ -54,6 +54,7 @@ class KeyHistoryTable {
   static constexpr std::size_t kHistoryCount = 65536;
   static constexpr TimePoint kUnknownTime = TimePoint::min();
 
+  using TicketPrefix = std::pair<Epoch, std::uint64_t>;  // Without the id.
   // The latest arrivals among some writes. Each is late by the delay of the message that stated it.
   struct Arrivals {
     void add_arrival(TimePoint time, bool changes_only_tags);
@@ -86,13 +87,15 @@ class KeyHistoryTable {
     std::uint64_t queue_id = 0;
     Arrivals arrivals;
     TimePoint unconditional_arrival_time = kUnknownTime;  // Of those that became the highest.
+    TicketPrefix min_commit_ticket;                       // See HistoryQuery::refuses_lower_tags.
     // These two cover all that was evicted with this index.
     TimePoint evicted_arrival_time = kUnknownTime;
-    std::pair<Epoch, std::uint64_t> evicted_ticket;
+    TicketPrefix evicted_ticket;
   };
 
   static bool is_predecessor(const PendingWrite& other, const PendingWrite& write);
   static bool may_undo(const PendingWrite& write, const PendingWrite& other);
+  bool is_overtaken(const Commit& commit);
   History& take_history(std::uint64_t queue_id);
   Queue& take_queue(std::uint64_t queue_id);
   PendingWrite* find_write(std::uint64_t queue_id, const WriteId& record_id);

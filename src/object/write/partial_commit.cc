@@ -11,6 +11,7 @@ namespace dodeca {
 Task<Result<bool>> write_back_partial_commit(ClusterConnection& connection, ObjectKey key,
                                              HistoryQuery query) {
   if (key.kind == KeyKind::kVersion) key = make_head_key(key);
+  query.refuses_lower_tags = true;
   const GroupRoute route = make_route(connection, key);
   RpcClient& client = connection.get_rpc_client();
   const SlotSet slots = get_responsive_slots(connection, route, kUnreachableDuration);

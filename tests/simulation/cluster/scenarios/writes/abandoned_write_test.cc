@@ -128,6 +128,7 @@ class DelayedWriteTest : public testing::Test {
   }
   void shift_all_clocks(Duration change) {
     for (Machine* machine : cluster_.list_machines()) machine->process->shift_wall_clock(change);
+    operator_.process->shift_wall_clock(change);
   }
   // Starts a PUT that gateway_ has staged, and whose commit waits for the end of partition_.
   void start_put_without_commit() {
@@ -414,11 +415,13 @@ TEST_F(DelayedWriteTest, DoesNotUndoTheRemovalOfAnAbsentNullVersion) {
 
 // Both writes then derive their counters from that tag, and the first has the later write id.
 TEST_F(DelayedWriteTest, CommitInTransitDoesNotUndoALaterPutOfAKeyWhoseTagIsAhead) {
-  gateway_.process->shift_wall_clock(-1min + 450ms);
   for (const bool restarts_owners : {false, true}) {
-    shift_all_clocks(1min);
+    shift_all_clocks(30s);
+    ASSERT_TRUE(write_promptly(Kind::kPart, "corrects the clock"));
     ASSERT_TRUE(write_promptly(Kind::kPut, "ahead"));
-    shift_all_clocks(-1min);
+    shift_all_clocks(-30s);
+    gateway_.process->shift_wall_clock(operator_.process->get_wall_time() + 450ms -
+                                       gateway_.process->get_wall_time());
     ASSERT_TRUE(write_promptly(Kind::kPart, "corrects the clock"));
     start_put_without_commit();
     if (restarts_owners) restart_owners();
@@ -430,9 +433,23 @@ TEST_F(DelayedWriteTest, CommitInTransitDoesNotUndoALaterPutOfAKeyWhoseTagIsAhea
 TEST_F(DelayedWriteTest, CommitThatAFenceRepeatsDoesNotUndoALaterConditionalWrite) {
   start_put_without_commit();
   ASSERT_TRUE(write_promptly(Kind::kConditionalPut, "later"));
-  cluster_.crash_machine(*cluster_.get_nodes()[0], CrashMode::kKill);
-  cluster_.start_machine(*cluster_.get_nodes()[0]);
+  const MachineList& nodes = cluster_.get_nodes();
+  cluster_.crash_machine(*nodes[0], CrashMode::kKill);
+  cluster_.simulator.get_network().reset_connections(nodes[0]->address.host);
+  cluster_.remove_partition(std::exchange(
+      partition_, cluster_.add_partition({{&gateway_}, {nodes.begin() + 1, nodes.end()}})));
+  cluster_.start_machine(*nodes[0]);
   cluster_.simulator.run_for(1s);
+  EXPECT_EQ(read_label_after_partition(), "later");
+}
+
+TEST_F(DelayedWriteTest, StageAndCommitInTransitDoNotUndoALaterConditionalWrite) {
+  ASSERT_TRUE(run_delayed_write(Kind::kPut));
+  const MachineList& nodes = cluster_.get_nodes();
+  const auto early_partition = cluster_.add_partition({{&gateway_}, {nodes[0], nodes[1]}});
+  start_put_without_commit();
+  ASSERT_TRUE(write_promptly(Kind::kConditionalPut, "later"));
+  cluster_.remove_partition(early_partition);
   EXPECT_EQ(read_label_after_partition(), "later");
 }
 
