@@ -2,6 +2,7 @@
 
 #include "gateway_fixture.h"
 #include "map/identity_change.h"
+#include "support/known_bug.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -27,6 +28,18 @@ class UserTest : public ManyConnectionsFixture {
             .headers = {{"x-amz-security-token", token}},
             .secret = derive_session_secret(token, backend_.committed_map.access_keys["ANN"]),
             .access_key_id = session.get_access_key_id()};
+  }
+  // Sends only the headers of uploads that together exceed their pool, and returns their body.
+  std::string start_stalled_uploads() {
+    std::string body(512 << 10, 'a');
+    for (int index = 0; index < 12; ++index) {
+      TestConnection& connection =
+          connections_.emplace_back(simulator_, client_process_, address_2_);
+      EXPECT_TRUE(connection.send_bytes(format_header(
+          {.method = "PUT", .target = "/bucket/paced", .body = body, .access_key_id = "ANN"})));
+    }
+    simulator_.run_for(100ms);
+    return body;
   }
 
   const Session session_{7, "ANN", "role/reader", 2, "name", kExampleTime + 1h};
@@ -82,18 +95,20 @@ TEST_F(UserTest, RequestRateDelaysAndThenRefusesOnlyItsUser) {
 TEST_F(UserTest, PacedUploadsLeaveBuffersToOtherClients) {
   backend_.committed_map.identities["user/ann"].limits[kByteRateLimit] = 1;
   refresh_map();
-  // Each would hold its buffer while the rate delays its body. Together they exceed the pool.
-  const std::string body(512 << 10, 'a');
-  for (int index = 0; index < 12; ++index) {
-    TestConnection& connection = connections_.emplace_back(simulator_, client_process_, address_2_);
-    ASSERT_TRUE(connection.send_bytes(format_header(
-        {.method = "PUT", .target = "/bucket/paced", .body = body, .access_key_id = "ANN"})));
-  }
-  simulator_.run_for(100ms);
+  // Each would hold its buffer while the rate delays its body.
+  const std::string body = start_stalled_uploads();
   const TimePoint start_time = simulator_.get_time();
   EXPECT_EQ(get_outcome({"PUT", "/bucket/other", {}, body}), "200");
   EXPECT_LT(simulator_.get_time() - start_time, 1s);
   EXPECT_EQ(connections_.back().read_response().get_outcome(), "503 SlowDown");
+}
+
+TEST_F(UserTest, SlowUploadsWithoutARateLeaveBuffersToOtherClients) {
+  refresh_map();
+  const std::string body = start_stalled_uploads();
+  const TimePoint start_time = simulator_.get_time();
+  const bool is_stored = get_outcome({"PUT", "/bucket/other", {}, body}) == "200";
+  EXPECT_KNOWN_BUG("S105", is_stored && simulator_.get_time() - start_time < 1s);
 }
 
 TEST_F(UserTest, ConditionsOfAPartAndACompletionHaveTheValuesOfTheirUpload) {
