@@ -21,4 +21,4 @@ Each round uses new keys, so a history has at most a few hundred operations, and
 | L106 | A copy to the same key undoes a completion, or a deletion |
 | L109 | A read with `versionId` shows new tags, and a later one without it the old. This needs no crash, which no report had said |
 
-**What the model permits.** A failed write can take effect at any later time, and in an enabled bucket below the latest version. A change of the latest version that overlaps a write may reach the version before it. A restore can have any time and one of three ACLs.
+**What the model permits.** A failed write can take effect at any later time, and in an enabled bucket below the latest version. A change of the latest version that overlaps a write may reach the version before it. A plain write counts as overwritten if another began during it; the first checker lacked that, and flagged one right history. A restore can have any time and one of three ACLs.

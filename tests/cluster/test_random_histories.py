@@ -16,8 +16,8 @@ from support.observed_cluster import ClusterFactory
 
 def is_known_overtaking(earlier: Operation, later: Operation) -> bool:
     """L101 of docs/known-issues.md."""
-    is_plain_write = earlier.kind in ("put", "delete") and not earlier.is_conditional()
-    return is_plain_write and earlier.outcome is Outcome.UNKNOWN
+    has_failed = earlier.outcome is Outcome.UNKNOWN
+    return earlier.is_plain_write() and has_failed and not later.is_plain_write()
 
 
 def list_violations(run: HistoryRun, versioning: str, is_exempt: Exemption) -> list[str]:

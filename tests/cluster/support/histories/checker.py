@@ -39,13 +39,23 @@ def _may_replace_during(write: Operation, operation: Operation) -> bool:
     )
 
 
-def _split_revisions(history: Sequence[Operation], versioning: str) -> Iterator[Operation]:
-    """With versioning, a tag or ACL change first finds the latest version, and then changes it."""
+def _overwrites_during(write: Operation, operation: Operation) -> bool:
+    return write.is_plain_write() and operation.sent_time < write.start_time < operation.end_time
+
+
+def _prepare_operations(history: Sequence[Operation], versioning: str) -> Iterator[Operation]:
+    """Drops failed reads, and marks the writes that overlap others.
+
+    With versioning, a tag or ACL change first finds the latest version, and then changes it.
+    """
     for operation in history:
         is_revision = operation.kind in ("tags", "acl") and operation.version_id is None
         if operation.outcome is Outcome.UNKNOWN and operation.kind == "read":
             continue
-        if not is_revision or versioning == "Unversioned":
+        if operation.is_plain_write():
+            is_overtaken = any(_overwrites_during(write, operation) for write in history)
+            yield replace(operation, may_be_overwritten=is_overtaken)
+        elif not is_revision or versioning == "Unversioned":
             yield operation
         elif operation.result_id:
             yield replace(operation, kind="resolve", values={})
@@ -104,7 +114,8 @@ def find_violation(
 
     The search is depth-first, and remembers each pair of ordered operations and state.
     """
-    operations = sorted(_split_revisions(history, versioning), key=lambda each: each.start_time)
+    operations = list(_prepare_operations(history, versioning))
+    operations.sort(key=lambda operation: operation.start_time)
     ids = {each.result_id for each in operations if each.kind in ("put", "self_copy", "delete")}
     model = KeyModel(
         versioning,

@@ -48,6 +48,11 @@ class Operation:
     date: Optional[int] = None  # Last-Modified of the response.
     # A change of the latest version overlaps a write, so it may find the one before that.
     may_change_noncurrent: bool = False
+    # A plain write began during this plain one, so this one may count as overwritten by it.
+    may_be_overwritten: bool = False
+
+    def is_plain_write(self) -> bool:
+        return self.kind in ("put", "delete") and not self.is_conditional()
 
     def is_conditional(self) -> bool:
         return self.expected_content is not None or self.expected_date is not None
@@ -134,11 +139,14 @@ class KeyModel:
             base = latest if operation.kind == "self_copy" else Version(None)
             version = replace(base, id=operation.result_id, is_restored=False)
             yield self._add_version(state, replace(version, **operation.values))
-        if operation.outcome is Outcome.UNKNOWN and self.versioning == "Enabled":
-            # docs/versioning.md: a failed write can appear below the latest version.
-            for index, version in enumerate(state):
+        if self.versioning != "Enabled":
+            if operation.may_be_overwritten:
+                yield state
+        elif operation.outcome is Outcome.UNKNOWN or operation.may_be_overwritten:
+            # docs/versioning.md: such a write can appear below the latest version.
+            for index in range(len(state)):
                 base = state[index - 1] if operation.kind == "self_copy" else Version(None)
-                inserted = replace(base, id=None, **operation.values)
+                inserted = replace(base, id=operation.result_id, **operation.values)
                 yield (*state[:index], inserted, *state[index:])
 
     def _restore_version(self, state: State, operation: Operation) -> Iterator[State]:
