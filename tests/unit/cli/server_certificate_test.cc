@@ -86,6 +86,18 @@ Task<> count_failed_handshake(std::unique_ptr<Stream> stream, int& count) {
   ++count;
 }
 
+Task<> expect_few_handshakes_per_iteration(Runtime& runtime,
+                                           std::vector<std::unique_ptr<Stream>> streams) {
+  int finished_count = 0;
+  TaskScope scope;
+  for (auto& stream : streams)
+    scope.spawn(count_failed_handshake(std::move(stream), finished_count));
+  for (int previous_count = 0; previous_count < std::ssize(streams);) {
+    co_await runtime.yield_to_event_loop();
+    EXPECT_LE(finished_count - std::exchange(previous_count, finished_count), 16);
+  }
+}
+
 TEST_F(ServerCertificateTest, BurstOfHandshakesLeavesTheEventLoopToOthers) {
   constexpr int kConnectionCount = 64;
   const std::filesystem::path path = directory_ / "certificate.pem";
@@ -102,17 +114,7 @@ TEST_F(ServerCertificateTest, BurstOfHandshakesLeavesTheEventLoopToOthers) {
     ASSERT_TRUE(runtime->run_task(clients.back()->write({Buffer("no TLS record")}, kNoDeadline)));
     servers.push_back(runtime->run_task(listener->accept()).value());
   }
-  int finished_count = 0;
-  const auto run_iterations = [&]() -> Task<> {
-    TaskScope scope;
-    for (auto& server : servers)
-      scope.spawn(count_failed_handshake(std::move(server), finished_count));
-    for (int previous_count = 0; previous_count < kConnectionCount;) {
-      co_await runtime->yield_to_event_loop();
-      EXPECT_LE(finished_count - std::exchange(previous_count, finished_count), 16);
-    }
-  };
-  runtime->run_task(run_iterations());
+  runtime->run_task(expect_few_handshakes_per_iteration(*runtime, std::move(servers)));
 }
 
 class CertificateChainTest : public ScratchDirectoryTest {

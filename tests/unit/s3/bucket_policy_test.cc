@@ -42,6 +42,15 @@ class BucketPolicyTest : public GatewayFixture {
                                        name)}),
               "200");
   }
+  // For a hook of the backend, which runs during another request.
+  Task<> store_secret_if(bool is_due, std::string key) {
+    if (!is_due) co_return;
+    const auto writer = backend_.get_object_client().begin_write(
+        {backend_.committed_map.buckets.at("bucket").id, std::move(key)});
+    EXPECT_TRUE(co_await writer->append(Buffer::copy_from("secret")));
+    const ObjectAttributes attributes{.metadata = {{"x-amz-tagging", "state=secret"}}};
+    EXPECT_TRUE(co_await writer->commit(attributes));
+  }
   Response send_anonymous(Request request) {
     request.headers["authorization"] = kOmitted;
     return send_request(request);
@@ -163,15 +172,8 @@ TEST_F(BucketPolicyTest, ConditionOnTagsAppliesToTheVersionThatIsRead) {
 TEST_F(BucketPolicyTest, TagChangeIsAuthorizedForTheVersionThatItFollows) {
   put_policy({make_statement("Allow", "s3:DeleteObjectTagging", "bucket/*",
                              R"("StringEquals": {"s3:ExistingObjectTag/state": "released"})")});
-  bool is_replaced = false;
-  const auto replace_object = [&]() -> Task<> {
-    if (std::exchange(is_replaced, true)) co_return;
-    const auto writer = backend_.get_object_client().begin_write(
-        {backend_.committed_map.buckets.at("bucket").id, "public/a"});
-    const ObjectAttributes attributes{.metadata = {{"x-amz-tagging", "state=secret"}}};
-    EXPECT_TRUE(co_await writer->commit(attributes));
-  };
-  backend_.before_commit = std::ref(replace_object);
+  int commit_count = 0;
+  backend_.before_commit = [&] { return store_secret_if(++commit_count == 1, "public/a"); };
   EXPECT_EQ(get_anonymous_outcome({"DELETE", "/bucket/public/a?tagging="}), kDenied);
   EXPECT_EQ(send_request({"HEAD", "/bucket/public/a"}).headers["x-amz-tagging-count"], "1");
 }
@@ -184,14 +186,7 @@ TEST_F(BucketPolicyTest, EachVersionThatAGetOpensIsAuthorized) {
         Request{"GET", "/bucket/b", {{"range", "bytes=0-0"}, {"if-range", "\"other\""}}}}) {
     put_object("b", "open", {{"x-amz-tagging", "state=released"}});
     int open_count = 0;
-    const auto replace_before_second_open = [&]() -> Task<> {
-      if (++open_count != 2) co_return;
-      const auto writer = backend_.get_object_client().begin_write(
-          {backend_.committed_map.buckets.at("bucket").id, "b"});
-      EXPECT_TRUE(co_await writer->append(Buffer::copy_from("secret")));
-      EXPECT_TRUE(co_await writer->commit({}));
-    };
-    backend_.before_object_operation = std::ref(replace_before_second_open);
+    backend_.before_object_operation = [&] { return store_secret_if(++open_count == 2, "b"); };
     EXPECT_EQ(get_anonymous_outcome(request), kDenied) << request.target;
     EXPECT_EQ(open_count, 2);
     backend_.before_object_operation = nullptr;
