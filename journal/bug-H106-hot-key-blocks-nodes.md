@@ -9,4 +9,5 @@
 
 **Proposed, not tried.** Load the history only for a record that removes versions, and once per batch. Store links as rows of their own.
 
-**Test.** `test_cost_of_a_version_does_not_grow_with_the_writers` is an expected failure: 200 concurrent PUTs take about 25 times the nodes' CPU time on one key as on 200 keys. The copies have none.
+**Test.** `test_cost_of_a_version_does_not_grow_with_the_writers` is an expected failure: two bursts of 600 PUTs take 5 to 9 times as much of the nodes' CPU time on one key as on 600 keys. The copies have none.
+With one burst of 200 that factor was about 25 before this round's last changes to the order of writes and versions, and 2 to 4 after them. The 3,000 writers were not run again.
