@@ -6,11 +6,14 @@
 
 **Fix.** A revision counts as done only once the head cannot show its version without it. `ObjectClient` applies that to every read that returns a revision of a version key, so no caller can omit it:
 
-1. If the head shows the revision, or is an unchanged write of another version, the read returns.
+1. If the head shows the revision, or a later version that still exists, the read returns.
 2. If the head is something else, the read waits for a ballot that may still link the earlier state.
 3. If the head shows the earlier state, the read refreshes it. Without a write quorum or space it returns that state instead, which is right because no read has returned the revision yet.
 
 A removal or change that a lock or a condition refuses also reveals the revision, and reads the version again.
+
+At first, step 1 accepted only an unconditional write as the later version. A model-run reviewer showed that an abandoned ballot of the name then made such reads need 10 owners;
+see `EightOwnersReadARevisedVersionBelowAnInterruptedBallot`.
 
 | Option | Why not |
 |---|---|
@@ -20,7 +23,7 @@ A removal or change that a lock or a condition refuses also reveals the revision
 
 **Tests.** `StaleHeadTest.HeadShowsEachRevisionThatAReadOfTheVersionHasReturned` and `EightOwnersShowAVersionAsItsHeadDoes` crash the gateway at each step.
 
-**Cost,** counted in read rounds, only for a read by `versionId` of a version that was revised: 1 more if it is the latest, 2 below an unchanged write, and otherwise 5 or more. A refusal takes one more read.
+**Cost,** counted in read rounds, only for a read by `versionId` of a version that was revised: 1 more if it is the latest, 2 below another version, and 5 or more during an unfinished change of the head. A refusal takes one more read.
 
 ## A 404 without the headers of its delete marker
 

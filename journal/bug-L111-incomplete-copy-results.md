@@ -17,6 +17,10 @@
 Completions and linked copies have a ballot anyway. A copy that rewrites at least 32 MiB, or under a byte rate, now has one too. A smaller copy, and a write whose ballot has begun its proposal, get no early response, like a PUT.
 Whatever happens, a result with other version headers than its early response ends as an error.
 
+**A mistake in the first fix,** which a model-run reviewer found. A direct successor of the head is below a failed PUT that is still staged, so that PUT later replaced an acknowledged completion or copy.
+The gateway now reserves an id only if the key has no staged write, and a copy without a reservation keeps its own tag from feature version 5.
+The operation's own stage counts too: one that is slow after its stage gets no early response, like a PUT. So does every one until a checkpoint has removed a failed write of its key.
+
 **Tests.** `test_early_response_of_a_paced_copy_names_both_versions` fails with release 0.4.0. `ReservedVersionTest` has both outcomes of the ballot.
 
 **Cost,** only with versioning enabled. An operation of over 1 s takes one more read, and gets 503 if its key is written after that. A write that arrived 250 ms later had that effect already.

@@ -35,6 +35,8 @@ class QuorumClient final : public ObjectClient {
 
   std::unique_ptr<ObjectWriter> begin_write(ObjectKey key, WriteCondition condition,
                                             Requester* requester) override {
+    if (requester != nullptr && requester->allows_reservation())
+      return make_ordered_write(std::move(key), std::move(condition), requester);
     if (!condition && context_.cache && key.kind == KeyKind::kObject) {
       return std::make_unique<CachingWriter>(context_, std::move(key), requester);
     }
@@ -43,8 +45,15 @@ class QuorumClient final : public ObjectClient {
 
   Task<Status> delete_object(ObjectKey key, WriteCondition condition, Requester* requester,
                              Version* written_version) override {
-    const auto write = make_write(std::move(key), std::move(condition), requester);
-    DODECA_CO_RETURN_IF_ERROR(co_await write->commit_tombstone());
+    std::unique_ptr<StagedWrite> write = make_write(key, condition, requester);
+    Status status = co_await write->commit_tombstone();
+    if (has_error_code(status, ErrorCode::kNoSpace) && co_await replaces_null_object(key)) {
+      auto replacement = make_ordered_write(std::move(key), std::move(condition), requester);
+      replacement->use_deletion_reserve();
+      write = std::move(replacement);
+      status = co_await write->commit_tombstone();
+    }
+    DODECA_CO_RETURN_IF_ERROR(status);
     if (written_version != nullptr) *written_version = write->get_version();
     co_return Status{};
   }
@@ -64,6 +73,16 @@ class QuorumClient final : public ObjectClient {
         [&](const GroupRoute& route) { return read_highest_record(context_, route, key); });
     DODECA_CO_RETURN_IF_ERROR(record);
     co_return *record ? std::move((*record)->version) : std::nullopt;
+  }
+
+  Task<Result<bool>> has_staged_writes(ObjectKey key) override {
+    ClusterConnection& connection = context_.connection;
+    const TimePoint deadline = connection.get_runtime().get_time() + kRetryTimeout;
+    const Result<LatestTag> latest =
+        co_await retry_while_fenced(connection, key, deadline, [&](const GroupRoute& route) {
+          return context_.validator.find_latest_tag(route, key, deadline);
+        });
+    co_return latest.map([](const LatestTag& tag) { return tag.has_staged_writes; });
   }
 
   Task<Result<std::unique_ptr<ObjectReader>>> open_object(ObjectKey key, ByteRange range,
@@ -103,11 +122,7 @@ class QuorumClient final : public ObjectClient {
       command =
           std::make_unique<CompletionCommand>(*upload_id, std::move(parts), std::move(condition));
     } else {
-      // An owner of release 0.4 may refuse the commit of a chosen link that has its own tag.
-      const bool follows_base =
-          condition != nullptr || key.bucket == kTailBucket ||
-          context_.connection.get_map()->header.feature_version < kFeatureVersion5;
-      command = std::make_unique<ConditionalWriteCommand>(std::move(condition), follows_base);
+      command = make_write_command(key, std::move(condition));
     }
     OrderedWrite write(context_, finisher_, std::move(key), std::move(command), requester);
     DODECA_CO_RETURN_IF_ERROR(
@@ -137,9 +152,32 @@ class QuorumClient final : public ObjectClient {
     if (!condition) {
       return std::make_unique<TwoRoundWrite>(context_.connection, std::move(key), requester);
     }
-    return std::make_unique<OrderedWrite>(
-        context_, finisher_, std::move(key),
-        std::make_unique<ConditionalWriteCommand>(std::move(condition)), requester);
+    return make_ordered_write(std::move(key), std::move(condition), requester);
+  }
+
+  std::unique_ptr<WriteCommand> make_write_command(const ObjectKey& key, WriteCondition condition) {
+    // An owner of release 0.4 may refuse the commit of a chosen write that has its own tag.
+    const bool follows_base =
+        condition != nullptr || key.bucket == kTailBucket ||
+        context_.connection.get_map()->header.feature_version < kFeatureVersion5;
+    return std::make_unique<ConditionalWriteCommand>(std::move(condition), follows_base);
+  }
+
+  std::unique_ptr<OrderedWrite> make_ordered_write(ObjectKey key, WriteCondition condition,
+                                                   Requester* requester) {
+    auto command = make_write_command(key, std::move(condition));
+    return std::make_unique<OrderedWrite>(context_, finisher_, std::move(key), std::move(command),
+                                          requester);
+  }
+
+  // Returns whether a delete marker of `key` is known to free an object.
+  Task<bool> replaces_null_object(ObjectKey key) {
+    const MapPointer map = context_.connection.get_map();
+    const BucketVersioning* versioning = map->find_versioning(key.bucket);
+    if (key.kind != KeyKind::kObject || versioning == nullptr || versioning->is_enabled)
+      co_return false;
+    const auto version = co_await get_highest_version(make_version_key(key, kNullVersionId));
+    co_return version && *version && !is_deleted(**version);
   }
 
   bool must_wait_for_deletion(const ObjectKey& key) const {

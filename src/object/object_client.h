@@ -139,6 +139,8 @@ class ObjectClient {
                                                CachePolicy policy = CachePolicy::kValidate) = 0;
   // Returns the latest version, which may be a tombstone, or nothing if the key has none.
   virtual Task<Result<std::optional<Version>>> get_highest_version(ObjectKey key) = 0;
+  // After false, no write that has failed before the call can still become the latest version.
+  virtual Task<Result<bool>> has_staged_writes(ObjectKey key) = 0;
   // Like get_record. On success the first bytes of the range are already decoded and verified, so a
   // small object cannot fail after its response header was sent.
   virtual Task<Result<std::unique_ptr<ObjectReader>>> open_object(

@@ -39,6 +39,9 @@ class Requester {
   // Adds what is known of the client only after the stage.
   virtual void amend_attributes(ObjectAttributes& /*attributes*/) const {}
 
+  // Makes an unconditional write an ordered one, which can take a reserved id.
+  void allow_reservation() { allows_reservation_ = true; }
+  bool allows_reservation() const { return allows_reservation_; }
   // Has no effect once the write's ballot has ended the reservation. Requires: the write is
   // ordered.
   void reserve_version(const ReservedVersion& version) {
@@ -52,6 +55,7 @@ class Requester {
 
  private:
   std::optional<ReservedVersion> reserved_version_;
+  bool allows_reservation_ = false;
   bool has_reservation_ended_ = false;
 };
 

@@ -77,6 +77,16 @@ class HistoryReader {
     co_return has_same_id(head, *version);
   }
 
+  // Returns whether `head` shows an existing version above `version`. Only a ballot that scans the
+  // history after this call can then link `version`.
+  Task<Result<bool>> shows_later_version(const OptionalRecord& head, const Version& version) {
+    if (!head || find_history_id(&*head->version) <= get_history_id(version)) co_return false;
+    const Result<OptionalRecord> shown =
+        co_await read_version(get_version_id(*head->version->extension));
+    DODECA_CO_RETURN_IF_ERROR(shown);
+    co_return shows_version(*shown, *head->version);
+  }
+
   Task<Result<HistoryState>> read_state() {
     Result<OptionalRecord> latest = co_await find_latest_numbered_version();
     DODECA_CO_RETURN_IF_ERROR(latest);
@@ -257,8 +267,8 @@ Task<Status> publish_revision(ClusterConnection& connection, WriteRecord& record
   Result<OptionalRecord> head = co_await history.read_head();
   DODECA_CO_RETURN_IF_ERROR(head);
   if (!shows_version(*head, revision)) {
-    const Result<bool> is_unchanged = co_await history.is_unchanged_write(*head);
-    if (is_unchanged != false) co_return is_unchanged.map([](bool) {});
+    const Result<bool> is_hidden = co_await history.shows_later_version(*head, revision);
+    if (is_hidden != false) co_return is_hidden.map([](bool) {});
     // A ballot that has read the version before its revision must not link it afterwards.
     DODECA_CO_RETURN_IF_ERROR(co_await settle_key(
         context, key, [&](const WriteRecord& write) { return shows_version(write, revision); }));

@@ -13,10 +13,9 @@ inline WriteId advance_id(WriteId id, std::uint64_t distance) {
   return id;
 }
 
-// Returns whether a write or deletion of `key` replaces no version, and so frees no space.
+// Returns whether a write or deletion of `key` may replace no version, and so free no space.
 inline bool adds_numbered_version(const ClusterMap& map, const ObjectKey& key) {
-  const BucketVersioning* versioning = map.find_versioning(key.bucket);
-  return key.kind == KeyKind::kObject && versioning != nullptr && versioning->is_enabled;
+  return key.kind == KeyKind::kObject && map.find_versioning(key.bucket) != nullptr;
 }
 
 // Returns the history id of a write that directly follows the head `base`, which may be null. It

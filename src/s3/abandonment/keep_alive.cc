@@ -22,6 +22,10 @@ class KeepAlive {
 
   OperationTask run(OperationTask operation) {
     std::size_t padding_count = accept_early_response() ? kMaxPaddingSize / kPadding.size() : 0;
+    if (options_.write == VersionHeaderOptions::Write::kOrdered &&
+        is_versioning_enabled(context_.backend, context_.bucket_id)) {
+      context_.requester.allow_reservation();
+    }
     TaskScope scope;
     scope.spawn(run_operation(std::move(operation)));
     Runtime& runtime = context_.runtime;
@@ -67,7 +71,7 @@ class KeepAlive {
     const std::optional<ReservedVersion>& reserved = context_.requester.get_reserved_version();
     if (options_.write != kNone && !reserved &&
         is_versioning_enabled(context_.backend, context_.bucket_id)) {
-      if (options_.write == kOrdered && !std::exchange(has_read_head_, true))
+      if (context_.requester.allows_reservation() && !std::exchange(has_read_head_, true))
         scope.spawn(reserve_version());
       return;
     }
@@ -85,6 +89,12 @@ class KeepAlive {
   }
 
   Task<> reserve_version() {
+    // A direct successor of the head would be below a failed write that can still appear.
+    if (co_await context_.get_object_client().has_staged_writes(context_.get_object_key()) !=
+        false) {
+      has_read_head_ = false;
+      co_return;
+    }
     const Result<std::optional<Version>> head =
         co_await context_.get_object_client().get_highest_version(context_.get_object_key());
     if (!head) {

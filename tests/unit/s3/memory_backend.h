@@ -67,6 +67,7 @@ class MemoryBackend final : public Backend, private ObjectClient {
   Task<Result<std::optional<Version>>> get_highest_version(ObjectKey key) override;
   Task<Result<UploadId>> create_upload(ObjectKey key, ObjectAttributes attributes) override;
   Task<Result<std::vector<PartVersion>>> list_parts(ObjectKey upload_key, PartRange range) override;
+  Task<Result<bool>> has_staged_writes(ObjectKey /*key*/) override { co_return false; }
   Task<Status> link_blobs(ObjectKey key, std::vector<BlobReference> blobs,
                           ObjectAttributes attributes, WriteCondition condition,
                           Requester* requester, std::vector<PartVersion> parts,

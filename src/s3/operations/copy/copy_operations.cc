@@ -2,6 +2,7 @@
 
 #include "object/tails/linked_copy.h"
 #include "object/tails/reencoding.h"
+#include "record/tag_revision.h"
 #include "s3/abandonment/keep_alive.h"
 #include "s3/authorization/authorizer.h"
 #include "s3/checksum/checksum_headers.h"
@@ -258,6 +259,8 @@ Task<S3Result<std::optional<HttpResponse>>> link_version_after_head(OperationCon
   DODECA_CO_RETURN_IF_ERROR(lock);
   attributes.lock = std::move(*lock);
   attributes.superseded_date = {};
+  // The copy has parts, but is no result of that upload. No write has the incremented id.
+  if (std::optional<UploadId>& id = attributes.upload_id) id->write_id = increment_id(id->write_id);
   DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   S3Status refusal;
   const auto is_allowed = [&](const ConditionSubject* object) {
@@ -327,8 +330,6 @@ OperationTask store_copy(OperationContext& context, ObjectReader& reader, Object
   DODECA_CO_RETURN_IF_ERROR(lock);
   WriteConditions conditions(context);
   WriteCondition condition = is_part ? nullptr : conditions.make_condition();
-  if (!is_part && !condition && must_order_copy(context, reader))
-    condition = [](const ConditionSubject* /*object*/) { return true; };
   const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
       std::move(key), std::move(condition), &context.requester);
   stripe_buffer.select_layout(*writer);

@@ -135,6 +135,25 @@ TEST_P(FullVersionedClusterTest, RemovesVersionsAfterDeleteMarkersHaveTakenAllTh
   }
 }
 
+TEST_P(FullVersionedClusterTest, SuspendedBucketTakesTheReserveOnlyToReplaceAnObject) {
+  Machine& machine = cluster_.get_operator();
+  VersionClient& versions = machine.process->adopt_object(
+      std::make_unique<VersionClient>(*machine.connection, *machine.client));
+  set_quotas(6, 2 << 20);
+  for (const bool is_enabled : {true, false}) {
+    ASSERT_TRUE(cluster_.simulator.run_task(
+        *machine.process, versions.set_versioning({cluster_.get_bucket(), is_enabled})));
+    if (is_enabled) ASSERT_TRUE(cluster_.put_object(make_long_name(0), 1));
+  }
+  put_until_refused(kRowSize, 1);
+  for (Machine* node : std::span(cluster_.get_nodes()).first(GetParam() ? 6 : 0))
+    cluster_.set_free_bytes(*node, 384 << 10);
+  put_until_refused(0, 50);
+  EXPECT_TRUE(has_error_code(cluster_.delete_object(make_long_name(0)), ErrorCode::kNoSpace));
+  const Status status = cluster_.delete_object(saved_names_.front());
+  EXPECT_TRUE(status) << status.error().message;
+}
+
 INSTANTIATE_TEST_SUITE_P(, FullVersionedClusterTest, testing::Bool());
 
 TEST_F(FullClusterTest, ReadsAfterARestartIfTheRefusedRecordsExceedTheFileSystem) {

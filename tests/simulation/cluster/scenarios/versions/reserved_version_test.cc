@@ -53,6 +53,14 @@ TEST_F(ReservedVersionTest, CompletionTakesTheReservedIdAndPrecedesTheNextWrite)
   EXPECT_TRUE(get_history_id(read_head()) > reserved_.id);
 }
 
+TEST_F(ReservedVersionTest, WriteWithoutAReservationKeepsItsOwnTag) {
+  TestRequester requester(machine_.process->get_time());
+  requester.allow_reservation();
+  const std::unique_ptr<ObjectWriter> writer = client_.begin_write(key_, {}, &requester);
+  ASSERT_TRUE(run_task(writer->commit({})));
+  EXPECT_EQ(writer->get_version().kind, WriteKind::kUnconditional);
+}
+
 TEST_F(ReservedVersionTest, WriteAfterTheReservationLeavesTheUploadOpen) {
   ASSERT_TRUE(cluster_.put_object(key_.name, 2));
   EXPECT_TRUE(has_error_code(complete_with_reserved_id(), ErrorCode::kSuperseded));

@@ -6,6 +6,7 @@
 #include "object/multipart/multipart.h"
 #include "object/versioning/version_client.h"
 #include "protocol/reconciliation_protocol.h"
+#include "record/register_key.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "simulation/cluster/workloads/multipart_workload.h"
 
@@ -28,6 +29,10 @@ Task<> revise_label(Machine& gateway, ObjectKey key, bool& has_finished) {
   };
   EXPECT_TRUE(co_await client.revise_version(std::move(key), update));
   has_finished = true;
+}
+
+Task<> delete_conditionally(Machine& gateway, ObjectKey key, WriteCondition condition) {
+  std::ignore = co_await gateway.client->delete_object(std::move(key), std::move(condition));
 }
 
 class StaleHeadTest : public testing::Test {
@@ -92,6 +97,25 @@ TEST_F(StaleHeadTest, EightOwnersShowAVersionAsItsHeadDoes) {
   for (Machine* node : cluster_.get_nodes() | std::views::take(4))
     cluster_.crash_machine(*node, CrashMode::kKill);
   compare_with_heads(version_keys);
+}
+
+TEST_F(StaleHeadTest, EightOwnersReadARevisedVersionBelowAnInterruptedBallot) {
+  const ObjectKey version_key = find_version_key(put_version()).value();
+  bool has_finished = false;
+  cluster_.simulator.run_task(*gateway_.process, revise_label(gateway_, version_key, has_finished));
+  const WriteCondition accept_any = [](const ConditionSubject* /*object*/) { return true; };
+  ASSERT_TRUE(run_task(machine_.client->delete_object(key_, accept_any)));
+  const ObjectKey promise_key = make_register_key(key_, Register::kPromise);
+  cluster_.simulator.run_for(1s);
+  const WriteId promise_id = find_stored_record(0, promise_key).value().id;
+  gateway_.process->spawn(delete_conditionally(gateway_, key_, accept_any));
+  ASSERT_TRUE(cluster_.simulator.run_until(
+      [&] { return find_stored_record(0, promise_key).value().id != promise_id; }, 10s));
+  cluster_.crash_machine(gateway_, CrashMode::kKill);
+  cluster_.simulator.run_for(10s);
+  for (Machine* node : cluster_.get_nodes() | std::views::take(4))
+    cluster_.crash_machine(*node, CrashMode::kKill);
+  EXPECT_EQ(read_label(version_key), "revised");
 }
 
 // A cache would otherwise count the head as clean, although that link can still replace it.
