@@ -4,6 +4,7 @@
 #include "common/rare_path.h"
 #include "node/services/multipart_service.h"
 #include "node/services/request_validation.h"
+#include "record/version_history.h"
 
 namespace dodeca {
 namespace {
@@ -29,6 +30,20 @@ std::optional<KeyState> confirm_write(Store& store, ShardId shard, const WriteRe
       (*write)->record.get_state() < record.get_state()) {
     return std::nullopt;
   }
+  Result<KeyState> state = store.find_key_state(shard, record.key);
+  return state ? std::optional(std::move(*state)) : std::nullopt;
+}
+
+// A synced owner has had each version from before the checkpoint's horizon, and another one pulls
+// it together with its removal. So a write-back of one that the store lacks could only restore it.
+std::optional<KeyState> confirm_dropped_version(const ClusterMap& map, Store& store, ShardId shard,
+                                                const WriteRecord& record) {
+  if (record.begin_epoch >= map.get_group(shard.group).checkpoint.horizon ||
+      map.find_versioning(record.key.bucket) == nullptr || !find_version_key(record)) {
+    return std::nullopt;
+  }
+  const auto write = store.find_write(shard, record.id);
+  if (!write || *write) return std::nullopt;
   Result<KeyState> state = store.find_key_state(shard, record.key);
   return state ? std::optional(std::move(*state)) : std::nullopt;
 }
@@ -99,9 +114,11 @@ Task<> WriteService::handle_delayed_write(PutWriteRequest request, WriteResponde
 Result<WriteService::WriteLookup> WriteService::look_up_write(const ShardState& shard,
                                                               const PutWriteRequest& request) {
   node_.store.look_up_write_effects(shard.id, request.record);
-  return WriteLookup{
-      shard.is_synced(), node_.table.may_lack_stages(shard), shard.creation_time,
-      request.is_repeated ? confirm_write(node_.store, shard.id, request.record) : std::nullopt};
+  std::optional<KeyState> state =
+      confirm_dropped_version(*node_.connection.get_map(), node_.store, shard.id, request.record);
+  if (!state && request.is_repeated) state = confirm_write(node_.store, shard.id, request.record);
+  return WriteLookup{shard.is_synced(), node_.table.may_lack_stages(shard), shard.creation_time,
+                     std::move(state)};
 }
 
 Status WriteService::submit_write(PutWriteRequest&& request, Result<WriteLookup>&& lookup,

@@ -192,6 +192,21 @@ TEST_F(CollectedRemovalTest, DelayedWriteBackRestoresNoVersion) {
   EXPECT_TRUE(has_error_code(run_task(versions_.read_version(version_key_)), ErrorCode::kNotFound));
 }
 
+TEST_F(CollectedRemovalTest, DelayedWriteBackRestoresNoVersionOnARefilledDisk) {
+  Machine& owner = *cluster_.list_owners(key_)[1];
+  cluster_.replace_disk(owner, {});
+  cluster_.start_machine(owner);
+  ASSERT_TRUE(cluster_.wait_until(
+      [&] {
+        return owner.node != nullptr && get_store(1).find_shard(GroupId{0}) != nullptr &&
+               get_store(1).find_shard(GroupId{0})->marks.synced_ownership_epoch > 0;
+      },
+      60s));
+  cluster_.simulator.run_for(5s);
+  ASSERT_TRUE(call_from_gateway(1, PutWriteRequest{.record = removed_, .is_write_back = true}));
+  EXPECT_FALSE(find_stored_record(1, version_key_));
+}
+
 // An empty disk accepts every record, and may get no second response from this source.
 TEST_F(CollectedRemovalTest, StaleOwnerSendsTheRemovalBeforeItsHead) {
   const std::vector<WriteRecord> records =
