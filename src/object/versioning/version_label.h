@@ -14,7 +14,7 @@ inline WriteId advance_id(WriteId id, std::uint64_t distance) {
 }
 
 // Returns whether a write or deletion of `key` may replace no version, and so free no space.
-inline bool adds_numbered_version(const ClusterMap& map, const ObjectKey& key) {
+inline bool may_add_version(const ClusterMap& map, const ObjectKey& key) {
   return key.kind == KeyKind::kObject && map.find_versioning(key.bucket) != nullptr;
 }
 

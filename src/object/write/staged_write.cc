@@ -97,7 +97,7 @@ Task<Status> StagedWrite::save_version(Version version) {
   version_ = std::move(version);
   assign_request_date();
   record_.is_staged_deletion |=
-      version_.is_tombstone && !adds_numbered_version(*connection_.get_map(), record_.key);
+      version_.is_tombstone && !may_add_version(*connection_.get_map(), record_.key);
   transfer_.last_batch = upload_.take_last_batch();
   if (upload_.has_streamed_batches()) {
     transfer_.lane = WriteLane::kStreamed;
