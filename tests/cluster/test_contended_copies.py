@@ -22,7 +22,8 @@ def test_concurrent_copies_to_the_same_key_succeed(cluster: ObservedCluster) -> 
     deadline = time.monotonic() + DURATION_S
 
     def copy_repeatedly(_: int) -> set[int]:
-        client, statuses = HttpClient(description), set()
+        client = HttpClient(description)
+        statuses: set[int] = set()
         while not statuses or time.monotonic() < deadline:
             statuses.add(client.send_request("PUT", f"/{bucket}/key", headers=headers).status)
         client.connection.close()
