@@ -25,6 +25,8 @@ These are argued, and tested only in the cluster simulation.
 
 - Revisions that start again without a ticket were refused beside 42 conditional writers (10 times in 5 s), and beside one client that adds and removes versions. They need their position.
 - With a queue per version, 40 revisions without a version id were refused in 5 s: in the queue of their new base, they found the later ones that waited for them. Only the name's queue judges two of those.
+- A model-run tester measured 145 instead of 4,011 PUTs in 4 s for 20 writers of a key beside 4 that change its tags. The waiting itself is the design, but each poll also slept for a quarter of the whole wait, which is now bounded: 245 to 904 PUTs in three runs on a busy machine.
+- With 300 conditional writers, 528 of 554 were refused: a full queue evicted the write whose turn it was. It now evicts a stalled write, or the last one, and refused 114 of 382.
 
 ## Cost
 

@@ -140,7 +140,15 @@ KeyHistoryTable::PendingWrite& KeyHistoryTable::enter_queue(std::uint64_t queue_
   auto write = std::ranges::find_if(queue, is_own_write);
   const bool is_new = write == queue.end();
   if (is_new) {
-    if (queue.size() == kMaxQueueLength) evict_writes(queue_id, queue, 1);
+    if (queue.size() == kMaxQueueLength) {
+      // An evicted write may be refused as late, so the next ones in turn must stay.
+      auto evicted = std::ranges::min_element(queue, {}, &PendingWrite::expiry_time);
+      if (evicted->is_running(now))
+        evicted = std::ranges::max_element(
+            queue, {}, [](const PendingWrite& other) { return other.entry.ticket; });
+      std::iter_swap(queue.begin(), evicted);
+      evict_writes(queue_id, queue, 1);
+    }
     write = queue.insert(queue.end(), request);
     write->has_further_queue = has_further_queue;
     write->entry_number = ++request_count_;

@@ -9,7 +9,7 @@ namespace dodeca {
 namespace {
 
 constexpr int kMaxQueryRepeatCount = 2;
-// A write polls after this time per predecessor, or after a quarter of its wait so far.
+// A write polls after this time per predecessor, or up to four times that during a long wait.
 constexpr Duration kPollIntervalPerWrite = 2ms;
 
 Failure make_superseded_error() {
@@ -174,9 +174,10 @@ Task<Status> ArrivalOrder::run_query() {
 
 Task<> ArrivalOrder::wait_for_next_poll(TimePoint start_time) {
   Runtime& runtime = connection_.get_runtime();
+  const Duration min_delay = std::max(summary_.count_predecessors(), 1) * kPollIntervalPerWrite;
+  // All later writes wait for this sleep, so it must not grow with the length of the wait alone.
   const Duration delay =
-      std::max(std::max(summary_.count_predecessors(), 1) * kPollIntervalPerWrite,
-               (runtime.get_time() - start_time) / 4);
+      std::clamp((runtime.get_time() - start_time) / 4, min_delay, 4 * min_delay);
   return runtime.sleep_for(std::min(delay, kMaxPromptWriteAge));
 }
 

@@ -98,6 +98,13 @@ TEST_F(KeyHistoryTableTest, UnconditionalWriteWaitsOnlyForOrderedOnes) {
   EXPECT_EQ(stage_write(change).queue_state->predecessor_count, 5);
 }
 
+TEST_F(KeyHistoryTableTest, FullQueueKeepsItsFirstWrite) {
+  const PutWriteRequest first = make_stage(1, object_, {}, true);
+  const std::uint64_t ticket_number = stage_write(first).queue_state->ticket_number;
+  for (std::uint64_t id = 2; id <= 300; ++id) stage_write(make_stage(id, object_, {}, true));
+  EXPECT_EQ(query_state(first).ticket_number, ticket_number);
+}
+
 TEST_F(KeyHistoryTableTest, OvertakenWriteStaysRefused) {
   const PutWriteRequest stage = make_stage(1, object_);
   stage_write(stage);

@@ -497,7 +497,7 @@ TEST_F(DelayedWriteTest, DoesNotUndoALaterDeletionThatIsCollectedAndForgotten) {
 
 class ContendedKeyTest : public DelayedWriteTest {
  protected:
-  static constexpr int kWriterCount = 64;
+  static constexpr int kWriterCount = 112;
 
   // Runs kWriterCount writers for 5 s, without a fault. `get_kind` takes the index of a writer.
   void run_writers(const std::function<Kind(int)>& get_kind) {
