@@ -23,6 +23,8 @@
 | The commit is on one reachable owner: 15 of 448 | The ballot reads 8 owners | The overtaking write asks all, and writes it back | `CommitOnOneReachableOwnerDoesNotUndoALaterConditionalWrite` |
 | A gateway is only cut off: 3 of 416 after the fixes above | By reading: two owners got the stage after the heal, and so had overtaken nothing | Owners refuse each commit below the overtaking ticket | `StageAndCommitInTransitDoNotUndoALaterConditionalWrite` |
 
+A second tester found the last row independently, before its fix: with syncs of 40 ms, a gateway's partition lost 16 of 160 conditional PUTs, and 13 on 0.4.0. After the fix, three variants of that script lost 0 of 480.
+
 ## Open
 
 A conditional write or revision still takes a tag below a commit that only unreachable owners have. `UnreachableCommitTest.DoesNotReplaceALaterConditionalWrite` is the expected failure; it used to assert the loss.

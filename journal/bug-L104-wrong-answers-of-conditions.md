@@ -8,3 +8,7 @@
 | 48 to 63 of 256 PUTs with `400 RequestTimeout` were stored | The attempt after a fence checked for a close although the commit had begun | Only a write that has sent no commit checks | `CloseDoesNotCancelACommitThatAFenceRepeats` |
 
 Repeating the deletion after each change of the ETag would have kept the condition's type, but never ends on a busy key. The fix costs one copy of the attributes per check.
+
+## Dates
+
+The false 304 after a collection no longer shows since [the dates follow the owners' clocks](bug-L116-one-clock-dates-objects.md). `If-Unmodified-Since` still passes for other bytes of the same second; [the date rule](date-rule.md) has the argument that no fix is possible.
