@@ -151,7 +151,7 @@ Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key, Requester*
   // Some owners may have stored the proposal, which another request has then finished.
   const auto version = co_await client.get_highest_version(upload_key);
   DODECA_CO_RETURN_IF_ERROR(version);
-  co_return *version&& is_abort({.version = **version}) ? Status{} : closing;
+  co_return *version&& is_abort({.version = *version}) ? Status{} : closing;
 }
 
 }  // namespace dodeca

@@ -66,7 +66,9 @@ def _prepare_operations(history: Sequence[Operation], versioning: str) -> Iterat
 
 
 def _could_undo(earlier: Operation, later: Operation) -> bool:
-    if {earlier.kind, later.kind} & {*READ_KINDS, "remove", "restore"}:
+    # A change that has found the latest version is ordered with the writes that would replace it.
+    is_replacement = later.kind == "resolve" and earlier.kind in ("put", "delete")
+    if {earlier.kind, later.kind} & {*READ_KINDS, "remove", "restore"} and not is_replacement:
         return False
     attributes = (ATTRIBUTES_BY_KIND.get(each.kind, ALL_ATTRIBUTES) for each in (earlier, later))
     return (
