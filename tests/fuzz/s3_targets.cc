@@ -215,8 +215,9 @@ void run_access_policy_input(std::string_view input) {
         *policy,
         {"user/a", "s3:GetObject", "arn:aws:s3:::bucket/", source, /*is_resource_prefix=*/true});
     // With all values, only the limit of match steps leaves a result unknown.
-    const auto is_consistent = [](s3::Match first, s3::Match second) {
-      return first == second || first == s3::Match::kUnknown || second == s3::Match::kUnknown;
+    const auto is_consistent = [&](s3::Match first, s3::Match second) {
+      return first == second || first == s3::Match::kUnknown ||
+             (verdict.is_exhausted && second == s3::Match::kUnknown);
     };
     DODECA_CHECK(is_consistent(early.allowance, verdict.allowance));
     DODECA_CHECK(is_consistent(early.denial, verdict.denial));

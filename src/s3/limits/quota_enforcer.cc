@@ -115,11 +115,19 @@ Task<S3Status> QuotaReservation::reserve_growth(ObjectKey key, BucketUsage growt
   if (quotas_.empty()) co_return {};
   Runtime& runtime = enforcer_->runtime_;
   const TimePoint deadline = runtime.get_time() + kReportWaitTimeout;
+  std::shared_ptr<int> waiter_token;
+  const auto has_waiter = [](const QuotaEnforcer::Quota& quota) {
+    return quota.ledger->waiter_token.use_count() > 1;
+  };
   for (bool has_read_key = false;;) {
     co_await enforcer_->wait_for_recent_usage(bucket_);
     // A write that has its reservation waits for no later one.
     const bool is_reserved = subtract_usage(growth, growth_) == BucketUsage();
-    if (find_exceeded_quota(growth, /*includes_pending=*/!is_reserved) == nullptr) break;
+    const auto* exceeded_quota = find_exceeded_quota(growth, /*includes_pending=*/!is_reserved);
+    // Beside a waiting write, an overwrite must reserve only what it adds.
+    const bool needs_key =
+        !has_read_key && !is_reserved && std::ranges::any_of(quotas_, has_waiter);
+    if (exceeded_quota == nullptr && !needs_key) break;
     if (!std::exchange(has_read_key, true)) {
       const Result<BucketUsage> replaced_usage = co_await read_replaced_usage(key);
       DODECA_CO_RETURN_IF_ERROR(replaced_usage);
@@ -142,6 +150,7 @@ Task<S3Status> QuotaReservation::reserve_growth(ObjectKey key, BucketUsage growt
       co_return make_s3_error(kSlowDown, "other writes have reserved the free quota of bucket={}",
                               bucket_);
     }
+    waiter_token = exceeded_quota->ledger->waiter_token;
     co_await runtime.sleep_for(kReportPollInterval);
   }
   cancel();

@@ -32,6 +32,8 @@ class QuotaEnforcer {
     // Of this thread's running writes and of `finished_writes`, which a report may lack.
     BucketUsage pending_growth;
     std::deque<std::pair<TimePoint, BucketUsage>> finished_writes;  // By end time.
+    // Each write that waits for `pending_growth` to fall holds a copy.
+    std::shared_ptr<int> waiter_token = std::make_shared<int>();
   };
   struct Quota {
     std::string name;   // "bucket=NAME" or "user=NAME"

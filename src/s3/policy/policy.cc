@@ -60,6 +60,7 @@ Verdict evaluate_policy(const Policy& policy, const PolicyRequest& request) {
     if (match != Match::kYes)
       match = std::max(match, match_statement(statement, request, action, context));
   }
+  verdict.is_exhausted = context.is_exhausted();
   return verdict;
 }
 

@@ -55,6 +55,7 @@ struct PolicyRequest {
 struct Verdict {
   Match allowance = Match::kNo;
   Match denial = Match::kNo;
+  bool is_exhausted = false;  // The limit of match steps has left statements undecided.
 };
 
 Verdict evaluate_policy(const Policy& policy, const PolicyRequest& request);

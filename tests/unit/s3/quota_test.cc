@@ -84,6 +84,20 @@ TEST_F(QuotaTest, WritesBetweenTwoReportsFillTheQuotaExactly) {
   EXPECT_EQ(counts, (std::map<std::string, int>{{"200", 3}, {kExceeded, 17}}));
 }
 
+TEST_F(QuotaTest, OverwritesDoNotStarveANewKey) {
+  set_quota(kSizeLimit, 300);
+  const auto overwrite_for = [this](Duration duration) {
+    for (; duration > 0s; duration -= 100ms) {
+      put_object("a", std::string(10, 'a'));
+      simulator_.run_for(100ms);
+    }
+  };
+  overwrite_for(3s);
+  start_request({"PUT", "/bucket/new", {}, std::string(200, 'a')});
+  overwrite_for(5s);
+  EXPECT_EQ(connections_.back().read_response().get_outcome(), "200");
+}
+
 TEST_F(QuotaTest, DeletionFreesTheQuotaOfARecentWrite) {
   set_quota(kObjectLimit, 1);
   put_object("a", "a");
