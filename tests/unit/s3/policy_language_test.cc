@@ -227,7 +227,7 @@ TEST(PolicyEvaluatorTest, PrincipalsFollowAws) {
     const Policy policy = parse_policy(text, PolicyKind::kBucket).value();
     std::string matches;
     for (const std::string_view principal : principals) {
-      const auto [allowance, denial] =
+      const auto [allowance, denial, is_exhausted] =
           evaluate_policy(policy, {principal, "s3:GetObject", "a", FixedValues()});
       matches += std::max(allowance, denial) == Match::kYes ? '1' : '0';
     }
