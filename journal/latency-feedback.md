@@ -52,3 +52,27 @@ gateway that lacked CPU time had 3 to 5% of them, and so decided that p99. Three
 
 The cost: if a rebalance saturates a link that only some gateways use, nothing slows it. Unit tests check the rule;
 the runs on separate machines were not repeated with it.
+
+## Latency that the rebalance does not cause
+
+The maintenance cycle moves 6.6 MB/s beside 800 MB/s of requests. A slow shared disk, a stopped rack or a slow network kept the
+p99 of writes above 100 ms, so runs moved 33 to 89% of their plan on one machine and a fifth on separate ones, and none counted.
+Their latency did not recover at 10%.
+
+| Rule | Verdict |
+|---|---|
+| Keep a slowdown only if it has helped | Needs no model of the resource. But the cycle's p99 varies between 92 and 147 ms by itself, so a probe would often seem to help, and each one costs 3 to 6% of the plan. Not built. |
+| A floor from each node's share of its disk's time | Needs a new field in the heartbeat, and misses the CPU and the network. Not built. |
+| A floor from the bytes that clients write | Ignores the gateways' caches, but is 0 for clients that only read. Not built. |
+| A floor of 1/32 of the bytes that clients read and write | **Chosen.** The leader has the number already, and the rule has no state. |
+
+The cycle's floor is 25 MB/s at 35,000 requests/s, and covers its throttle from about 9,300 requests/s. A rebuild has no such floor,
+since it reads 8 bytes for each one.
+
+| Simulated, in `RebalanceLatencyTest` | Without the floor | With it |
+|---|---|---|
+| Gateways 40 ms away; a throttle of 3.2 MB in 40 s beside 3.2 MB/s | 1.6 MB moved, slowed to 10% | 3.9 MB with the initial bursts, at 100% |
+| A rebalance of 6 MB/s on disks of 4 MB/s, beside 40 kB/s | Slowed | Slowed: the p99 of writes goes from 8 to 458 ms, and back to 83 ms at 10% |
+
+The cost: bytes stand for load. Reads from a gateway's cache raise the floor although no node serves them, and a move of small pieces costs more
+seeks per byte than a video. The [disk's time budget](disk-time-budget.md) still applies then.

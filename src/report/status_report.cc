@@ -135,7 +135,7 @@ std::string format_latency(std::optional<Duration> latency) {
 }
 
 std::string format_slowdown(const ClusterStatus& status) {
-  if (status.rebalance.rate_percent == 100) return "";
+  if (status.rebalance.rate_percent == 100 && status.rebuild_rate_percent == 100) return "";
   return fmt::format(
       "rebalance is limited to {}% and rebuild to {}% after latency above client_latency_target={}",
       status.rebalance.rate_percent, status.rebuild_rate_percent,

@@ -11,6 +11,9 @@ constexpr std::size_t kMaxHistorySize = 10min / kClientLoadWindow;
 // With fewer requests, the 99th percentile is the latency of a single one.
 constexpr std::uint64_t kMinSampleCount = 100;
 constexpr std::uint32_t kIncreasePercent = 10;
+// A move reads, sends, writes and verifies each byte, so 1/32 of the clients' bytes adds about a
+// tenth to the traffic of the disks.
+constexpr std::uint64_t kNegligibleRateDivisor = 32;
 
 RequestLoad summarize_requests(const RequestStatistics& statistics) {
   return {.request_count = statistics.latency.count_samples(),
@@ -62,6 +65,14 @@ void ClientLoadTracker::advance_time(TimePoint now, Duration latency_target,
   }
   window_end_time_ += kClientLoadWindow;
   traffic_by_gateway_.clear();
+}
+
+// The rates are those of the whole cluster, because no request needs a particular node or rack.
+std::uint64_t ClientLoadTracker::limit_rebalance_rate(std::uint64_t bytes_per_second) const {
+  const ClientLoad load = get_load();
+  const std::uint64_t negligible_rate =
+      (load.reads.get_byte_rate() + load.writes.get_byte_rate()) / kNegligibleRateDivisor;
+  return std::clamp(negligible_rate, scale_rate(bytes_per_second, rate_percent_), bytes_per_second);
 }
 
 // Every gateway uses every node, so background work delays all of them, and latency that only some

@@ -23,9 +23,12 @@ class ClientLoadTracker {
   // work has another cause, so new work starts at the full rate.
   void advance_time(TimePoint now, Duration latency_target, bool has_background_work);
 
-  // The parts of the configured rates that apply now.
+  // The parts of the configured rates that the latency allows now.
   std::uint32_t get_rebalance_percent() const { return rate_percent_; }
   std::uint32_t get_rebuild_percent() const { return std::max(rate_percent_, kMinRebuildPercent); }
+  // Scales `bytes_per_second` by get_rebalance_percent, but not below the rate that is negligible
+  // beside the clients' own, and therefore no cause of their latency.
+  std::uint64_t limit_rebalance_rate(std::uint64_t bytes_per_second) const;
 
   // Of the last complete window.
   ClientLoad get_load() const { return history_.empty() ? ClientLoad{} : history_.back(); }

@@ -226,12 +226,11 @@ std::optional<std::uint64_t> MoveScheduler::get_move_rate(NodeId node,
                                                           bool is_rebuild_running) const {
   std::uint64_t throttle = context_.state.throttle_bytes_per_second;
   const bool is_unlimited = throttle == RebalanceStatus::kUnlimitedRate;
-  const std::uint32_t percent = client_load_.get_rebalance_percent();
   if (is_rebuild_running) {
     const std::uint64_t budget = context_.get_settings().rebuild_bytes_per_second;
     throttle = (is_unlimited ? budget : std::min(throttle, budget)) / kRebuildYieldDivisor;
   } else if (is_unlimited) {
-    if (percent == 100) return std::nullopt;
+    if (client_load_.get_rebalance_percent() == 100) return std::nullopt;
     throttle = kDefaultThrottle;
   }
   const std::uint64_t weight = get_runnable_copy_count(node);
@@ -239,7 +238,7 @@ std::optional<std::uint64_t> MoveScheduler::get_move_rate(NodeId node,
   if (weight > 0) {
     for (const NodeId id : get_node_ids(context_.map)) total_weight += get_runnable_copy_count(id);
   }
-  return divide_rate(scale_rate(throttle, percent), weight, total_weight,
+  return divide_rate(client_load_.limit_rebalance_rate(throttle), weight, total_weight,
                      context_.map.nodes.size());
 }
 
@@ -265,6 +264,13 @@ RebalanceStatus MoveScheduler::get_status() const {
                          .total_move_count = progress.total_move_count,
                          .throttle_bytes_per_second = context_.state.throttle_bytes_per_second};
   status.rate_percent = client_load_.get_rebalance_percent();
+  if (const std::uint64_t throttle = status.throttle_bytes_per_second;
+      throttle != RebalanceStatus::kUnlimitedRate) {
+    status.rate_percent = std::max<std::uint32_t>(
+        status.rate_percent,
+        static_cast<unsigned __int128>(client_load_.limit_rebalance_rate(throttle)) * 100 /
+            throttle);
+  }
   status.total_bytes = std::max(progress.total_bytes, status.moved_bytes);
   std::set<std::string> racks;
   for (const ShardId shard : context_.role_index.moving_shards) {

@@ -97,6 +97,23 @@ TEST(ClientLoadTrackerTest, SlowsOnlyIfMostRequestsGoThroughSlowGateways) {
   }
 }
 
+TEST(ClientLoadTrackerTest, NeverSlowsARebalanceBelowAThirtySecondOfTheClientsBytes) {
+  TimePoint now;
+  ClientLoadTracker tracker(now);
+  ClientTraffic traffic;
+  add_requests(traffic, RequestClass::kWrite, 1000, 1s);
+  traffic.get_statistics(RequestClass::kWrite).body_bytes = 12'000 * (kClientLoadWindow / 1s);
+  traffic.get_statistics(RequestClass::kLargeRead).body_bytes = 20'000 * (kClientLoadWindow / 1s);
+  for (int window = 0; window < 5; ++window) {
+    tracker.add_report(traffic);
+    tracker.advance_time(now += kClientLoadWindow, 100ms, /*has_background_work=*/true);
+  }
+  EXPECT_EQ(tracker.limit_rebalance_rate(500), 500);
+  EXPECT_EQ(tracker.limit_rebalance_rate(5'000), 1'000);
+  EXPECT_EQ(tracker.limit_rebalance_rate(50'000), 5'000);
+  EXPECT_EQ(tracker.get_rebuild_percent(), 25);
+}
+
 TEST(ClientLoadTrackerTest, DiscardsTheReportsOfAPauseAndBoundsItsHistory) {
   TimePoint now;
   ClientLoadTracker tracker(now);

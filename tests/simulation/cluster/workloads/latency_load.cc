@@ -58,9 +58,12 @@ Task<> LatencyLoad::run_request(Machine& gateway, bool is_write, std::uint64_t k
     status = (co_await gateway.client->open_object(key, {})).map([](const auto& /*reader*/) {});
   }
   EXPECT_TRUE(status) << status.error().message;
-  meters_[gateway.address]->select_statistics(RequestClass::kOther).body_bytes += content_.size();
-  (is_write ? interval_.writes : interval_.reads)
-      .samples.push_back(gateway.process->get_time() - start_time);
+  const Duration latency = gateway.process->get_time() - start_time;
+  RequestStatistics& statistics = meters_[gateway.address]->select_statistics(
+      is_write ? RequestClass::kWrite : RequestClass::kRead);
+  statistics.latency.add_sample(latency);
+  statistics.body_bytes += content_.size();
+  (is_write ? interval_.writes : interval_.reads).samples.push_back(latency);
   --running_task_count_;
 }
 
