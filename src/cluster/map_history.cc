@@ -1,5 +1,6 @@
 #include "cluster/map_history.h"
 
+#include "common/rare_path.h"
 #include "map/admission.h"
 #include "map/map_delta.h"
 
@@ -103,7 +104,10 @@ Status MapHistory::apply_update(const MapUpdate& update) {
       key_change_count_ += !delta.access_keys.empty();
       change.affects_all_groups |= affects_all_groups(*map_, delta);
       for (const auto& [group, group_delta] : delta.groups) change.changed_groups.push_back(group);
-      if (map_.use_count() > 1) map_ = std::make_shared<ClusterMap>(*map_);
+      if (map_.use_count() > 1) {
+        count_rare_path("update copies a map that a task holds");
+        map_ = std::make_shared<ClusterMap>(*map_);
+      }
       DODECA_RETURN_IF_ERROR(apply_map_delta(*map_, std::move(delta)));
       // A slice would keep the whole receive buffer allocated.
       append_delta(Buffer::copy_from(bytes.get_view()));

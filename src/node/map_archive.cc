@@ -174,7 +174,8 @@ Task<> MapArchive::run_lazy_writes() {
        delay = kMinLazyDelay + Duration(runtime.generate_random() % kMinLazyDelay.count())) {
     co_await history_.wait_for_epoch(durable_epoch_ + 1, kNoDeadline);
     co_await runtime.sleep_for(delay);
-    std::ignore = co_await persist_epoch(history_.get_map()->epoch);
+    const Epoch epoch = history_.get_map()->epoch;
+    std::ignore = co_await persist_epoch(epoch);
   }
 }
 

@@ -27,8 +27,9 @@ Task<> LifecycleRunner::run_passes() {
     // A change of the setting takes effect at once.
     for (const TimePoint start_time = runtime.get_time();
          runtime.get_time() < start_time + get_interval();) {
-      co_await connection_.get_map_history().wait_for_epoch(connection_.get_map()->epoch + 1,
-                                                            start_time + get_interval());
+      // A temporary pointer in the next statement would hold the map during the wait.
+      const Epoch epoch = connection_.get_map()->epoch;
+      co_await connection_.get_map_history().wait_for_epoch(epoch + 1, start_time + get_interval());
     }
     std::vector<std::string> names;
     std::map<BucketId, Coverage> coverages;
