@@ -16,7 +16,6 @@ constexpr Duration kTickInterval = 1ms;
 // A message leaves at least this long before its peer's poll, unless the thread is late. One that
 // misses the poll waits for the next.
 constexpr Duration kMinSendLead = 1ms;
-constexpr int kAveragedCallCount = 256;
 constexpr Duration kResponsivenessInterval = 5ms;
 // A shorter silence is ordinary latency, and each change costs the calling threads a cache miss.
 constexpr Duration kMinPublishedSilence = 15ms;
@@ -51,8 +50,7 @@ class RelayThread::Loop {
     std::size_t pending_count = 0;  // Without the held calls.
     TimePoint watch_end_time;
     std::vector<HeldCall> held_calls;
-    bool is_periodic = false;  // When the first of `held_calls` arrived.
-    bool is_active = false;    // It is in active_peers_.
+    bool is_active = false;  // It is in active_peers_.
   };
   struct ScheduledSend {
     TimePoint time;
@@ -116,14 +114,8 @@ class RelayThread::Loop {
         const PollSchedule schedule = client_.get_send_schedule(state.peer.address);
         const TimePoint poll_time = schedule.get_next_poll_time(now + kMinSendLead);
         sends_.push({poll_time - kMinSendLead - kTickInterval, &state});
-        state.is_periodic = schedule.is_periodic();
       }
-      periodic_fraction_ += (state.is_periodic - periodic_fraction_) / kAveragedCallCount;
       state.held_calls.push_back({get_sink_index(sink), std::move(call)});
-    }
-    if (const bool is_periodic = periodic_fraction_ > 0.5;
-        is_periodic != owner_.has_periodic_peers_) {
-      owner_.has_periodic_peers_ = is_periodic;
     }
     for (RelayPeer* peer : inbox.watched_peers) activate_peer(get_peer_state(*peer));
     inbox.calls.clear();
@@ -212,7 +204,6 @@ class RelayThread::Loop {
   std::vector<std::unique_ptr<PeerState>> peers_;  // By RelayPeer::index.
   std::vector<PeerState*> active_peers_;           // Recently called or watched.
   std::priority_queue<ScheduledSend> sends_;       // One for each peer with held calls.
-  double periodic_fraction_ = 0;                   // Of the recent calls.
   std::vector<SinkState> sinks_;
   Notifier inbox_filled_;
   Notifier reply_queued_;

@@ -63,8 +63,6 @@ class RelayThread {
   void post_calls(ReplySink& sink, std::vector<RelayCall>& calls);
   // Makes the thread refresh the silence of `peer`.
   void watch_peer(RelayPeer& peer);
-  // Returns whether most of the recent calls went to peers that poll periodically.
-  bool has_periodic_peers() const { return has_periodic_peers_; }
 
  private:
   class Loop;
@@ -79,7 +77,6 @@ class RelayThread {
   // Requires: mutex_ is held.
   void wake_loop();
 
-  std::atomic<bool> has_periodic_peers_ = false;
   std::mutex mutex_;  // Guards the members below.
   Inbox inbox_;
   Loop* idle_loop_ = nullptr;  // Set while the loop waits for the inbox.

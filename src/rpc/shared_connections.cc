@@ -3,11 +3,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 namespace dodeca {
-namespace {
-
-constexpr Duration kPollDelayDuration = 50ms;
-
-}  // namespace
 
 // The replies that wait for one calling thread. It outlives that thread's Relay.
 class SharedConnections::Mailbox final : public ReplySink {
@@ -83,13 +78,8 @@ class SharedConnections::Relay final : public CallRelay {
       co_await call_queued_.wait();
       co_await wait_for_ready_tasks();
       for (std::size_t index = 0; index < outboxes_.size(); ++index) {
-        if (outboxes_[index].empty()) continue;
-        RelayThread& thread = owner_.threads_[index];
-        thread.post_calls(mailbox_, outboxes_[index]);
-        // A millisecond is little beside the peers' interval.
-        if (thread.has_periodic_peers()) {
-          runtime_.allow_poll_delays(runtime_.get_time() + kPollDelayDuration);
-        }
+        if (!outboxes_[index].empty())
+          owner_.threads_[index].post_calls(mailbox_, outboxes_[index]);
       }
     }
   }

@@ -7,7 +7,6 @@
 #include <atomic>
 #include <csignal>
 #include <random>
-#include <thread>
 
 #include "runtime/linux/callback_queue.h"
 #include "runtime/linux/linux_directory.h"
@@ -21,7 +20,6 @@
 namespace dodeca {
 namespace {
 
-constexpr Duration kDelayedPollInterval = 1ms;
 // Between periodic polls, nearby timers share a wake-up with each other and with the next poll.
 constexpr Duration kTimerSlack = 500us;
 constexpr Duration kMaxTimerDelay = 3ms;
@@ -81,7 +79,6 @@ class EpollRuntime final : public LinuxRuntime {
   Network& get_network() override { return network_; }
   Duration get_cpu_delay() const override { return monitor_.get_cpu_delay(); }
   PollSchedule get_poll_schedule() const override { return poll_schedule_; }
-  void allow_poll_delays(TimePoint end_time) override { poll_delay_end_time_ = end_time; }
   void set_priority(ThreadPriority priority) override {
     if (std::exchange(priority_, priority) != priority) set_thread_priority(priority);
   }
@@ -171,18 +168,13 @@ class EpollRuntime final : public LinuxRuntime {
                                     now);
       return poller_.poll_events(0s);
     }
-    if (now < poll_delay_end_time_ && now < last_poll_time + kDelayedPollInterval) {
-      std::this_thread::sleep_for(last_poll_time + kDelayedPollInterval - now);
-      now = get_time();
-    }
-    poller_.poll_events(std::max(deadline, now) - now);
+    poller_.poll_events(deadline - now);
   }
 
   const bool coalesces_polls_;
   LoopMonitor monitor_;
   PollPacer poll_pacer_{is_thread_pinned()};
   PollSchedule poll_schedule_;
-  TimePoint poll_delay_end_time_;
   std::uint64_t polled_request_count_ = 0;
   Poller poller_;
   LinuxNetwork network_;
