@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kConnectRetryInterval = 200ms;
 constexpr Duration kMaxConnectDuration = 127s;  // The default of Linux.
 constexpr std::uint16_t kFirstEphemeralPort = 32768;
+constexpr std::size_t kMaxSegmentSize = 1448;
 
 enum class SegmentKind { kData, kEndOfStream, kReset };
 
@@ -271,6 +272,15 @@ void SimulatedNetwork::heal_partitions() {
   apply_partitions();
 }
 
+void SimulatedNetwork::limit_link_rate(const std::vector<std::uint32_t>& hosts,
+                                       std::uint64_t bytes_per_second) {
+  limited_links_[{hosts.begin(), hosts.end()}] = {{bytes_per_second}, {bytes_per_second}};
+}
+
+Duration SimulatedNetwork::get_queue_delay() const {
+  return std::max<Duration>(packet_queue_.drain_time - simulator_.get_time(), 0s);
+}
+
 void SimulatedNetwork::reset_connections(std::uint32_t host) {
   for (EndpointHook& hook : endpoints_) {
     auto& endpoint = static_cast<Endpoint&>(hook);
@@ -301,12 +311,13 @@ Task<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect(SimulatedProcess
                                                                 StreamOptions options,
                                                                 TimePoint deadline) {
   deadline = std::min(deadline, process.get_time() + kMaxConnectDuration);
-  for (Duration delay = draw_latency(source_host, address.host);; delay = kConnectRetryInterval) {
+  for (Duration delay = transmit_bytes(source_host, address.host, 0);;
+       delay = kConnectRetryInterval) {
     co_await process.sleep_until(std::min(process.get_time() + delay, deadline));
     if (process.get_time() >= deadline) break;
     if (!is_reachable(source_host, address)) continue;
     auto stream = establish_connection(process, address, source_host, options);
-    const TimePoint reply_time = process.get_time() + draw_latency(source_host, address.host);
+    const TimePoint reply_time = process.get_time() + transmit_bytes(address.host, source_host, 0);
     co_await process.sleep_until(std::min(reply_time, deadline));
     if (reply_time > deadline) break;
     co_return stream;
@@ -393,6 +404,29 @@ Duration SimulatedNetwork::draw_latency(std::uint32_t first_host, std::uint32_t 
   return latency;
 }
 
+TimePoint SimulatedNetwork::RateQueue::enqueue_amount(TimePoint time, std::uint64_t amount) {
+  if (rate == 0) return time;
+  return drain_time = std::max(drain_time, time) + Duration(Duration(1s).count() * amount / rate);
+}
+
+Duration SimulatedNetwork::transmit_bytes(std::uint32_t source_host, std::uint32_t destination_host,
+                                          std::size_t size) {
+  const Duration latency = draw_latency(source_host, destination_host);
+  if (source_host == destination_host) return latency;
+  const std::size_t data_packet_count =
+      std::max<std::size_t>((size + kMaxSegmentSize - 1) / kMaxSegmentSize, 1);
+  // TCP acknowledges every second packet, and the last one.
+  const std::size_t packet_count = data_packet_count + (data_packet_count + 1) / 2;
+  counters_.packet_count += packet_count;
+  TimePoint time = packet_queue_.enqueue_amount(simulator_.get_time(), packet_count);
+  for (auto& [hosts, link] : limited_links_) {
+    const bool is_outbound = hosts.contains(source_host);
+    if (is_outbound == hosts.contains(destination_host)) continue;
+    time = (is_outbound ? link.outbound : link.inbound).enqueue_amount(time, size);
+  }
+  return time - simulator_.get_time() + latency;
+}
+
 std::uint16_t SimulatedNetwork::allocate_port(std::uint32_t host) {
   while (true) {
     const std::uint16_t port = kFirstEphemeralPort | port_counter_++;
@@ -402,10 +436,11 @@ std::uint16_t SimulatedNetwork::allocate_port(std::uint32_t host) {
 
 void SimulatedNetwork::send_segment(Endpoint& receiver, Segment segment) {
   if (receiver.has_reset()) return;
-  segment.arrival_time = is_link_blocked(receiver.peer->address.host, receiver.address.host)
-                             ? kNoDeadline
-                             : simulator_.get_time() +
-                                   draw_latency(receiver.peer->address.host, receiver.address.host);
+  segment.arrival_time =
+      is_link_blocked(receiver.peer->address.host, receiver.address.host)
+          ? kNoDeadline
+          : simulator_.get_time() + transmit_bytes(receiver.peer->address.host,
+                                                   receiver.address.host, segment.data.size());
   if (!receiver.input.empty()) {
     segment.arrival_time = std::max(segment.arrival_time, receiver.input.back().arrival_time);
   }
@@ -433,7 +468,8 @@ void SimulatedNetwork::apply_partitions() {
         segment.arrival_time = kNoDeadline;
       } else if (segment.arrival_time == kNoDeadline) {
         segment.arrival_time = std::max(
-            previous_time, now + draw_latency(receiver.peer->address.host, receiver.address.host));
+            previous_time, now + transmit_bytes(receiver.peer->address.host, receiver.address.host,
+                                                segment.data.size()));
         receiver.wakeup.request_at(segment.arrival_time);
       }
       previous_time = segment.arrival_time;

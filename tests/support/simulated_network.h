@@ -28,6 +28,7 @@ struct SimulatedNetworkCounters {
   std::uint64_t injected_reset_count = 0;
   std::uint64_t sent_bytes = 0;
   std::uint64_t control_message_count = 0;
+  std::uint64_t packet_count = 0;  // Estimated, for an MTU of 1,500 bytes.
 };
 
 // TCP between hosts. A refusal and a reset are kUnavailable. Different pre-shared keys reset the
@@ -51,6 +52,12 @@ class SimulatedNetwork {
   void heal_partitions();
   // Adds `delay` to each direction between `host` and any other host.
   void set_host_delay(std::uint32_t host, Duration delay) { host_delays_[host] = delay; }
+  // Makes the packets between all hosts share one lossless FIFO queue. 0 removes the limit.
+  void limit_packet_rate(std::uint64_t packets_per_second) { packet_queue_ = {packets_per_second}; }
+  // Gives each direction between `hosts` and the others such a queue. 0 removes the limit.
+  void limit_link_rate(const std::vector<std::uint32_t>& hosts, std::uint64_t bytes_per_second);
+  // Returns how long a packet would now wait because of limit_packet_rate.
+  Duration get_queue_delay() const;
   // Resets every connection of `host` and drops its data in flight.
   void reset_connections(std::uint32_t host);
   // Sets what Stream::count_retransmission_timeouts returns for the present streams of `host`.
@@ -64,6 +71,17 @@ class SimulatedNetwork {
   struct Connection;
   struct Segment;
   struct EndpointHook : UnlinkingListHook {};
+  struct RateQueue {
+    // Returns when `amount` has left the queue, if it enters at `time`.
+    TimePoint enqueue_amount(TimePoint time, std::uint64_t amount);
+
+    std::uint64_t rate = 0;  // Per second, or 0 for no limit.
+    TimePoint drain_time{};
+  };
+  struct LimitedLink {
+    RateQueue outbound;
+    RateQueue inbound;
+  };
 
   Result<std::unique_ptr<Listener>> listen(SimulatedProcess& process, Address address,
                                            StreamOptions options);
@@ -79,6 +97,9 @@ class SimulatedNetwork {
   bool is_link_blocked(std::uint32_t source_host, std::uint32_t destination_host) const;
   bool is_reachable(std::uint32_t source_host, const Address& address) const;
   Duration draw_latency(std::uint32_t first_host, std::uint32_t second_host);
+  // Queues a transmission, and returns the time until its arrival.
+  Duration transmit_bytes(std::uint32_t source_host, std::uint32_t destination_host,
+                          std::size_t size);
   std::uint16_t allocate_port(std::uint32_t host);
   void send_segment(Endpoint& receiver, Segment segment);
   void reset_connection(Endpoint& endpoint);
@@ -93,6 +114,8 @@ class SimulatedNetwork {
   std::set<std::uint32_t> isolated_hosts_;
   std::set<std::uint32_t> unpowered_hosts_;
   std::map<std::uint32_t, Duration> host_delays_;
+  RateQueue packet_queue_;
+  std::map<std::set<std::uint32_t>, LimitedLink> limited_links_;  // By the hosts behind the link.
   std::uint16_t port_counter_ = 0;
 };
 
