@@ -224,6 +224,14 @@ int mincore(void* /*address*/, size_t /*size*/, unsigned char* /*pages*/) {
   return -1;
 }
 
+// The model does not see the writes through a mapping. After this failure, a node uses pwrite.
+ssize_t process_vm_readv(pid_t /*process*/, const iovec* /*destinations*/, unsigned long /*count*/,
+                         const iovec* /*sources*/, unsigned long /*source_count*/,
+                         unsigned long /*flags*/) {
+  errno = ENOSYS;
+  return -1;
+}
+
 ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
   static auto* const kOriginal = find_original(pwrite, "pwrite");
   return record_write(descriptor, offset, kOriginal(descriptor, data, size, offset));

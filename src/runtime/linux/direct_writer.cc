@@ -15,7 +15,10 @@ struct alignas(kPageSize) Page {
 }  // namespace
 
 int DirectWriter::write_pages(std::uint64_t offset, const BufferChain& data) {
-  std::call_once(open_flag_, [this] { open_direct_descriptor(); });
+  std::call_once(open_flag_, [this] { select_method(); });
+  // After a failed copy, the system calls below repeat the write and report its error.
+  is_last_write_mapped_ = mapped_writer_ && mapped_writer_->copy_pages(offset, data);
+  if (is_last_write_mapped_) return 0;
   const std::size_t size = round_up_to_page(get_total_size(data));
   const auto pages = std::make_unique_for_overwrite<Page[]>(size / kPageSize);
   char* const bytes = reinterpret_cast<char*>(pages.get());
@@ -33,7 +36,12 @@ int DirectWriter::write_pages(std::uint64_t offset, const BufferChain& data) {
   return 0;
 }
 
-void DirectWriter::open_direct_descriptor() {
+int DirectWriter::sync_pages() {
+  return is_last_write_mapped_ ? mapped_writer_->sync_pages() : fdatasync(file_descriptor_);
+}
+
+void DirectWriter::select_method() {
+  if (syncs_modification_time(file_descriptor_)) mapped_writer_.emplace(file_descriptor_);
   if (get_direct_io_alignment(file_descriptor_) > kPageSize) return;
   const std::string path = fmt::format("/proc/self/fd/{}", file_descriptor_);
   direct_descriptor_ = FileDescriptor(open(path.c_str(), O_WRONLY | O_DIRECT | O_CLOEXEC));

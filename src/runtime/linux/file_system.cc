@@ -36,6 +36,11 @@ std::filesystem::path find_device_name(const struct statx& attributes) {
   return std::filesystem::read_symlink(link, error).filename();
 }
 
+bool is_ext4_without_journal(const struct statx& attributes) {
+  return read_words("/sys/fs/ext4" / find_device_name(attributes) / "journal_task")
+      .contains("<none>");
+}
+
 // Returns the options of the file system, which are the last field of a line of mountinfo.
 std::set<std::string> read_mount_options(std::uint64_t mount_id) {
   std::ifstream file("/proc/self/mountinfo");
@@ -71,6 +76,12 @@ std::size_t get_direct_io_alignment(int file_descriptor) {
       {kPageSize, attributes.stx_dio_offset_align, attributes.stx_dio_mem_align});
 }
 
+bool syncs_modification_time(int file_descriptor) {
+  struct statx attributes{};
+  return statx(file_descriptor, "", AT_EMPTY_PATH, 0, &attributes) == 0 &&
+         is_ext4_without_journal(attributes);
+}
+
 Status check_sync_durability(const std::filesystem::path& directory) {
   const auto refuse_directory = [&](std::string_view defect, std::string_view remedy) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -91,7 +102,7 @@ Status check_sync_durability(const std::filesystem::path& directory) {
   const bool is_ext4 = file_system.f_type == EXT4_SUPER_MAGIC;
   const std::filesystem::path device_name = find_device_name(attributes);
   // The inode of a removed file can still claim the blocks of a synced one, which e2fsck destroys.
-  if (is_ext4 && read_words("/sys/fs/ext4" / device_name / "journal_task").contains("<none>")) {
+  if (is_ext4 && is_ext4_without_journal(attributes)) {
     return refuse_directory("ext4 without a journal",
                             "unmount the device and run: tune2fs -O has_journal DEVICE");
   }

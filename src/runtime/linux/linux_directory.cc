@@ -140,13 +140,17 @@ struct OpenFile {
       return durability == Durability::kSynced ? sync_data() : Status{};
     }
     DODECA_RETURN_IF_ERROR(check_result(direct_writer->write_pages(offset, data), "write"));
-    return sync_data();
+    return check_sync_result(direct_writer->sync_pages());
+  }
+
+  Status sync_data() const {
+    // Only fsync is documented to make the entries of a directory durable.
+    return check_sync_result((direct_writer ? fdatasync : fsync)(descriptor.get()));
   }
 
   // Never returns kNoSpace: a failed sync may have lost data, which freeing space does not repair.
-  Status sync_data() const {
-    // Only fsync is documented to make the entries of a directory durable.
-    Status status = check_result((direct_writer ? fdatasync : fsync)(descriptor.get()), "sync");
+  Status check_sync_result(int result) const {
+    Status status = check_result(result, "sync");
     if (status) status = check_linked();
     if (!status) status.error().code = ErrorCode::kIoError;
     return status;
