@@ -17,6 +17,12 @@ constexpr int kBestLatencyBatchCount = 1024;
 constexpr int kGain = 8;
 // The queueing delay at which the interval reaches kMaxInterval.
 constexpr Duration kMaxQueueingDelay = 3ms;
+// On a shared disk, the second copy of a larger batch costs more than the further requests of a
+// sync. Frequent syncs also keep the nodes' journals from filling, and all nodes from writing them
+// back at once (journal/mapped-journal.md).
+constexpr std::uint64_t kMaxSharedJournalBytes = 16 << 10;
+// A disk whose best commit takes longer seeks, so each further request costs more than any copy.
+constexpr Duration kMaxFlashLatency = 2ms;
 
 }  // namespace
 
@@ -42,6 +48,14 @@ Duration CommitPacer::get_interval() const {
   // Waiting saves nothing if no second record arrives meanwhile, as with one sequential writer.
   return std::chrono::duration_cast<Duration>(interval *
                                               std::clamp(average_record_count_ - 1, 0.0, 1.0));
+}
+
+bool CommitPacer::prefers_journal(std::uint64_t size, bool is_backlog,
+                                  bool polls_periodically) const {
+  if (size <= kMaxSharedJournalBytes) return true;
+  // Between periodic polls, the longer latency of a sync delays no later batch.
+  if (polls_periodically && best_latency_ <= kMaxFlashLatency) return false;
+  return is_backlog || get_interval() < kMaxInterval / 2;
 }
 
 }  // namespace dodeca::store

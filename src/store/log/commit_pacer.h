@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "common/time.h"
 
@@ -18,6 +19,9 @@ class CommitPacer {
   void record_batch(Duration latency, std::size_t record_count);
   // Returns the minimum time between the starts of two small batches.
   Duration get_interval() const;
+  // Whether a batch of `size` bytes should become durable by a copy in the journal, instead of a
+  // sync of its segment. `is_backlog` means that its records were too many to be paced.
+  bool prefers_journal(std::uint64_t size, bool is_backlog, bool polls_periodically) const;
 
  private:
   Duration best_latency_ = kMaxInterval;

@@ -13,9 +13,6 @@ constexpr std::size_t kMaxBatchRecordCount = 4096;
 // Clients' records of either size amortize a sync, so their batch starts without a delay.
 constexpr std::size_t kUnpacedRecordCount = 16;
 constexpr std::uint64_t kUnpacedBytes = 256 << 10;
-// On a congested disk, the second copy of a larger paced batch costs more device time than the two
-// further requests of a sync (journal/poll-coalescing.md).
-constexpr std::uint64_t kMaxCongestedJournalBytes = 32 << 10;
 constexpr Duration kMaxDeferral = 20ms;
 // A sync of a segment costs three device writes, which only a batch of this size amortizes.
 constexpr std::uint64_t kStreamedBatchBytes = 2 << 20;
@@ -192,9 +189,9 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
     awaited_count += is_awaited(queued.options);
   }
   const bool takes_all_records = record_count == queue_.size() && bulk_queue_.empty();
-  const bool should_journal = offset - appender_.get_size() <= kMaxCongestedJournalBytes ||
-                              awaited_client_record_count_ >= kUnpacedRecordCount ||
-                              pacer_.get_interval() < CommitPacer::kMaxInterval / 2;
+  const bool should_journal = pacer_.prefers_journal(
+      offset - appender_.get_size(), awaited_client_record_count_ >= kUnpacedRecordCount,
+      runtime_.get_poll_schedule().is_periodic());
   const TimePoint start_time = runtime_.get_time();
   const Result<bool> is_journaled =
       co_await appender_.append_batch(std::move(bytes), should_journal);

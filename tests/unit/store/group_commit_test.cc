@@ -41,6 +41,18 @@ TEST(CommitPacerTest, RecoversWhenTheDiskIsFastAgain) {
   EXPECT_EQ(pacer.get_interval(), 0ms);
 }
 
+TEST(CommitPacerTest, MediumBatchBetweenPeriodicPollsSyncsItsSegmentUnlessTheDiskSeeks) {
+  constexpr std::uint64_t kMediumSize = 24 << 10;
+  CommitPacer pacer;
+  pacer.record_batch(8ms, 4);
+  EXPECT_TRUE(pacer.prefers_journal(kMediumSize, false, true));
+  for (int count = 0; count < 40; ++count) pacer.record_batch(300us, 4);
+  EXPECT_TRUE(pacer.prefers_journal(kMediumSize, false, false));
+  EXPECT_FALSE(pacer.prefers_journal(kMediumSize, false, true));
+  EXPECT_FALSE(pacer.prefers_journal(kMediumSize, true, true));
+  EXPECT_TRUE(pacer.prefers_journal(8 << 10, false, true));
+}
+
 class GroupCommitTest : public StoreTest {
  protected:
   GroupCommitTest() {
