@@ -300,7 +300,7 @@ bool SegmentStore::has_discarded_rows(ShardId shard, const BlobId& blob) {
 Result<bool> SegmentStore::is_blob_in_use(ShardId shard, const BlobId& blob) {
   return run_query(shard, [&](IndexTables& tables, GroupId group) {
     const BlobEntry& entry = tables.get_entry(group, blob).blob;
-    return !entry.links.empty() || !entry.extents.empty() ||
+    return entry.is_linked() || !entry.extents.empty() ||
            context_.retained_blobs.find_blob(group, blob) != nullptr;
   });
 }
@@ -321,7 +321,7 @@ Result<std::vector<RowIndex>> SegmentStore::find_missing_rows(ShardId shard,
 
 void SegmentStore::look_up_write_effects(ShardId shard, const WriteRecord& record) {
   tables_.trim_caches();
-  load_write(tables_, shard.group, record);
+  preload_write(tables_, shard.group, record);
 }
 
 Result<KeyState> SegmentStore::find_key_state(ShardId shard, const ObjectKey& key) {
@@ -414,7 +414,8 @@ Task<> SegmentStore::prepare_batch(std::vector<const LogRecord*> records) {
   }
   prefetch_rows(tables_, first_records);
   const auto load_records = [&] {
-    for (const LogRecord* record : records) load_log_record(tables_, *record);
+    MutationLoader loader(tables_);
+    for (const LogRecord* record : records) loader.load_log_record(*record);
   };
   if (tables_.reader.try_step(load_records)) co_return;
   co_await tables_.reader.finish_urgent_step(load_records, [this] { log_->record_progress(); });

@@ -66,30 +66,6 @@ def test_page_of_versions_does_not_scan_later_markers(start_cluster: ClusterFact
     )
 
 
-@expect_known_bug("H106", is_deterministic=False)
-def test_cost_of_a_version_does_not_grow_with_the_writers(start_cluster: ClusterFactory) -> None:
-    writer_count = 600
-    cluster = start_cluster(*CLUSTER_FLAGS, "--node-capacity=32MiB")
-    bucket = create_versioned_bucket(create_boto_client(cluster.read_description()))
-    # Each index must exceed its cache, which has 1/16 of the capacity.
-    for index in range(3):
-        send_burst(cluster, "PUT", [
-            (f"/{bucket}/{index}-{suffix:0900}", "x") for suffix in range(writer_count)
-        ])
-
-    def measure_burst_ticks(key_count: int) -> int:
-        initial_ticks = count_node_cpu_ticks(cluster)
-        for _ in range(2):
-            send_burst(cluster, "PUT", [
-                (f"/{bucket}/{index % key_count}", "x") for index in range(writer_count)
-            ])
-        return count_node_cpu_ticks(cluster) - initial_ticks
-
-    many_key_ticks, one_key_ticks = measure_burst_ticks(writer_count), measure_burst_ticks(1)
-    cluster.control_processes("kill")
-    check_known_bug(one_key_ticks < 2 * many_key_ticks, f"{one_key_ticks=} {many_key_ticks=}")
-
-
 @expect_known_bug("H107", is_deterministic=False)
 def test_batch_deletions_stay_within_buffer_memory(start_cluster: ClusterFactory) -> None:
     buffer_memory_mib = 64

@@ -91,9 +91,9 @@ Task<> IndexReader::load_misses(ReadSet& read_set) {
   }
   co_await reads.join_all();
   read_set.unlink();
-  for (const IndexBatch& batch : std::exchange(read_set.concurrent_batches, {})) {
+  for (const auto& batch : std::exchange(read_set.concurrent_batches, {})) {
     count_rare_path("write-back overtakes an index read");
-    read_set.apply_batch(batch);
+    read_set.apply_batch(*batch);
   }
 }
 
@@ -157,7 +157,8 @@ Status IndexReader::apply_batch(IndexBatch batch) {
   if (waiting_read_sets_.empty()) return index_.apply(std::move(batch));
   batch.sort_updates();
   DODECA_RETURN_IF_ERROR(index_.apply(batch));
-  for (ReadSet& read_set : waiting_read_sets_) read_set.concurrent_batches.push_back(batch);
+  const auto shared_batch = std::make_shared<const IndexBatch>(std::move(batch));
+  for (ReadSet& read_set : waiting_read_sets_) read_set.concurrent_batches.push_back(shared_batch);
   return {};
 }
 

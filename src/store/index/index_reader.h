@@ -51,7 +51,8 @@ class IndexReader final : public IndexStepRunner {
 
     std::map<std::string, std::optional<std::string>, std::less<>> values;
     std::map<std::string, LoadedRange, std::less<>> ranges;  // By first key. They may overlap.
-    std::vector<IndexBatch> concurrent_batches;  // The reads in flight may or may not see them.
+    // The reads in flight may or may not see them.
+    std::vector<std::shared_ptr<const IndexBatch>> concurrent_batches;
     std::shared_ptr<Semaphore> read_slots;
     std::function<void()> on_progress;
   };

@@ -18,6 +18,7 @@ enum class KeyPrefix : char {
   kGroup = 'G',
   kIncomplete = 'I',
   kObjectKey = 'K',
+  kLink = 'L',
   kUploadKey = 'M',
   kPartKey = 'P',
   kPartWrite = 'Q',
@@ -100,12 +101,15 @@ struct BlobEntry {
   bool was_released = false;  // Only in an index rebuild, which frees it unless a link follows.
   bool has_discarded_rows = false;
   std::optional<PlacementHash> placement_hash;  // Only until a write links it; see UnlinkedBlob.
+  std::uint64_t link_row_count = 0;             // The links besides `links`; see blob_links.h.
 
+  std::uint64_t get_link_count() const { return links.size() + link_row_count; }
+  bool is_linked() const { return get_link_count() > 0; }
   bool has_quarantined_rows() const { return !extents.empty() && extents.back().is_quarantined; }
-  bool is_unlinked() const { return links.empty() && !extents.empty(); }
+  bool is_unlinked() const { return !is_linked() && !extents.empty(); }
   // Returns the mutation of a relocation of its blocks.
   BlocksMutation make_mutation(const BlobId& id) const {
-    return {id, begin_epoch, !links.empty(), placement_hash};
+    return {id, begin_epoch, is_linked(), placement_hash};
   }
 };
 
@@ -114,7 +118,7 @@ struct IdEntry {
   std::optional<WriteEntry> write;
   BlobEntry blob;
 
-  bool is_empty() const { return !write && blob.links.empty() && blob.extents.empty(); }
+  bool is_empty() const { return !write && !blob.is_linked() && blob.extents.empty(); }
   std::size_t get_heap_size() const;
 };
 

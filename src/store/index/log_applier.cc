@@ -3,6 +3,7 @@
 #include <boost/range/algorithm_ext/erase.hpp>
 
 #include "common/rare_path.h"
+#include "store/index/blob_links.h"
 #include "store/index/mutation_reads.h"
 #include "store/index/obsolete_stages.h"
 #include "store/index/staged_expiry_set.h"
@@ -24,13 +25,6 @@ Status check_same_write(const WriteRecord& stored, const WriteRecord& record) {
                     record.id.timestamp_us, record.id.random);
 }
 
-// Release 0.4.0 has logged withdrawals of live versions, which an index rebuild can apply first.
-bool replaces_withdrawal(const WriteRecord& record, const WriteRecord& stored) {
-  return stored.version && stored.version->kind == WriteKind::kWithdrawal && record.version &&
-         record.version->kind != WriteKind::kWithdrawal && stored.key == record.key &&
-         stored.blobs == record.blobs;
-}
-
 bool is_removal(const LogRecord& record) {
   const auto* mutation = std::get_if<ShardMutation>(&record.mutation);
   return mutation != nullptr && !mutation->marks;
@@ -43,25 +37,29 @@ void LogApplier::update_blob(ShardStatus& shard, const BlobId& id, const Change&
   const GroupId group = shard.id.group;
   BlobEntry& blob = tables_.modify_entry(group, id).blob;
   const bool was_unlinked = blob.is_unlinked();
-  const std::uint64_t old_row_count = blob.links.empty() ? 0 : find_first_missing_row(blob.extents);
-  const std::size_t old_link_count = blob.links.size();
+  const std::uint64_t old_row_count = blob.is_linked() ? find_first_missing_row(blob.extents) : 0;
+  const std::uint64_t old_link_count = blob.get_link_count();
   change(blob);
   if (blob.is_unlinked() != was_unlinked) {
     set_garbage(shard, KeyPrefix::kUnlinked, blob.begin_epoch, id, !was_unlinked);
   }
   // A change affects either the links or the extents.
-  if (blob.links.empty() || blob.links.size() != old_link_count) return;
+  if (!blob.is_linked() || blob.get_link_count() != old_link_count) return;
   const std::uint64_t row_count = find_first_missing_row(blob.extents);
-  for (const BlobLink& link : blob.links) {
+  if (row_count == old_row_count) return;
+  const auto update_write = [&](const BlobLink& link) {
     const bool is_complete = row_count >= link.row_count;
-    if (is_complete == (old_row_count >= link.row_count)) continue;
+    if (is_complete == (old_row_count >= link.row_count)) return;
     std::optional<WriteEntry>& write = tables_.modify_entry(group, link.write).write;
-    if (!write) continue;  // The write is being inserted, or an index read has failed.
+    if (!write) return;  // The write is being inserted, or an index read has failed.
     write->incomplete_blob_count += is_complete ? -1 : 1;
     if (write->incomplete_blob_count == (is_complete ? 0 : 1)) {
       set_incomplete(shard, link.write, !is_complete);
     }
-  }
+  };
+  std::ranges::for_each(blob.links, update_write);
+  if (blob.link_row_count > 0)
+    std::ranges::for_each(query_link_rows(tables_, group, id), update_write);
 }
 
 Result<MutationResult> LogApplier::apply_record(const LogRecord& record,
@@ -224,7 +222,7 @@ Result<PutWriteResult> LogApplier::apply_write(ShardStatus& shard, const WriteRe
 std::uint64_t LogApplier::apply_blocks(ShardStatus& shard, const BlocksMutation& mutation,
                                        const std::vector<Extent>& extents) {
   const bool lacks_link =
-      mutation.requires_link && tables_.get_entry(shard.id.group, mutation.blob).blob.links.empty();
+      mutation.requires_link && !tables_.get_entry(shard.id.group, mutation.blob).blob.is_linked();
   if (lacks_link && !is_rebuilding()) return 0;
   const Epoch epoch =
       mutation.purpose == BlobPurpose::kDownload ? kDownloadBlobEpoch : mutation.begin_epoch;
@@ -242,9 +240,9 @@ void LogApplier::insert_write(ShardStatus& shard, ObjectKeyEntry& key, const Wri
   const GroupId group = shard.id.group;
   // In this order, a write that brings its blocks enters neither the unlinked nor the incomplete
   // set, and a blob that it shares with a superseded version is not freed.
-  for (const BlobReference& reference : record.blobs) {
-    update_blob(shard, reference.id, [&](BlobEntry& blob) {
-      blob.links.push_back({record.id, get_row_count(reference.size)});
+  for (std::size_t index = 0; index < record.blobs.size(); ++index) {
+    update_blob(shard, record.blobs[index].id, [&](BlobEntry& blob) {
+      add_blob_link(tables_, group, record, index, blob);
       blob.placement_hash.reset();
     });
   }
@@ -305,22 +303,23 @@ void LogApplier::remove_write(ShardStatus& shard, WriteId id, RemovalOptions opt
   } else {
     tables_.decrease_counter(key.staged_write_count, 1, "staged_write_count");
   }
-  for (const BlobReference& reference : record.blobs) {
-    update_blob(shard, reference.id, [&](BlobEntry& blob) {
-      boost::remove_erase_if(blob.links, [&](const BlobLink& link) { return link.write == id; });
-    });
-    if (!options.keeps_blobs) release_blob_if_unlinked(shard, reference.id);
+  for (std::size_t index = 0; index < record.blobs.size(); ++index) {
+    const BlobId& blob_id = record.blobs[index].id;
+    update_blob(shard, blob_id,
+                [&](BlobEntry& blob) { remove_blob_link(tables_, group, record, index, blob); });
+    if (!options.keeps_blobs) release_blob_if_unlinked(shard, blob_id);
   }
 }
 
 void LogApplier::erase_version(ObjectKeyEntry& key, const KeyVersion& version) {
-  if (key.versions.empty()) return;
+  const auto position = std::ranges::lower_bound(key.versions, version);
+  if (position == key.versions.end() || *position != version) return;
   if (key.versions.back() == version) {
     key.is_highest_tombstone = false;
     key.highest_attributes.clear();
   }
   if (key.versions.front() == version) key.is_lowest_saved = false;
-  boost::remove_erase(key.versions, version);
+  key.versions.erase(position);
 }
 
 void LogApplier::register_version(ShardStatus& shard, ObjectKeyEntry& key,
@@ -458,7 +457,7 @@ void LogApplier::insert_retained_blob(GroupId group, const BlobId& blob) {
   const ExtentList* extents = retained_blobs_.find_blob(group, blob);
   const ShardStatus* shard = tables_.find_shard(group);
   if (extents == nullptr || shard == nullptr || shard->is_being_removed ||
-      !tables_.get_entry(group, blob).blob.links.empty()) {
+      tables_.get_entry(group, blob).blob.is_linked()) {
     return;
   }
   add_extents(modify_shard(group), blob, kDownloadBlobEpoch, {extents->begin(), extents->end()});
@@ -521,7 +520,8 @@ bool LogApplier::advance_removal(GroupId group) {
                                ids.push_back(parse_trailing_id(key));
                                return ids.size() < kEntriesPerStep;
                              });
-  for (const WriteId& id : ids) load_removal(tables_, group, id);
+  MutationLoader loader(tables_);
+  for (const WriteId& id : ids) loader.load_removal(group, id);
   if (!tables_.reader.finish_reads()) return false;
   for (const WriteId& id : ids) {
     remove_write(modify_shard(group), id);

@@ -123,11 +123,12 @@ bool LogApplier::collect_garbage(GroupId group, KeyPrefix table, Epoch horizon,
     shard.collected_horizon = std::max(shard.collected_horizon, horizon);
   if (!summary.has_items_before(horizon)) return true;
   const bool is_first_step = cursor.empty();
+  MutationLoader loader(tables_);
   const auto keys = take_keys(
       tables_.reader, tables_.id_sets,
       {make_garbage_key(table, group, summary.min_epoch, {}),
        NumericKey(table, to_integer(group), horizon)},
-      cursor, [&](std::string_view key) { load_removal(tables_, group, parse_trailing_id(key)); });
+      cursor, [&](std::string_view key) { loader.load_removal(group, parse_trailing_id(key)); });
   if (!keys) return false;
   for (const std::string& key : *keys) {
     if (table == KeyPrefix::kUnlinked) {
@@ -152,7 +153,7 @@ void LogApplier::discard_write(GroupId group, const WriteId& id) {
 }
 
 bool LogApplier::discard_record(GroupId group, const WriteId& id) {
-  load_removal(tables_, group, id);
+  MutationLoader(tables_).load_removal(group, id);
   if (!tables_.reader.finish_reads()) return false;
   discard_write(group, id);
   tables_.limit_memory();
@@ -165,7 +166,8 @@ bool LogApplier::remove_closed_parts() {
   const GroupId group = parse_leading_group(*key);
   const UploadId upload = parse_closed_upload(*key);
   const std::vector<WriteId> ids = query_part_writes(tables_, group, upload, kMaxPartsPerStep);
-  for (const WriteId& id : ids) load_removal(tables_, group, id);
+  MutationLoader loader(tables_);
+  for (const WriteId& id : ids) loader.load_removal(group, id);
   if (!tables_.reader.finish_reads()) return false;
   for (const WriteId& id : ids) remove_write(modify_shard(group), id);
   if (ids.size() < kMaxPartsPerStep) {
@@ -177,9 +179,10 @@ bool LogApplier::remove_closed_parts() {
 
 bool LogApplier::discard_records(GroupId group, std::string& cursor) {
   modify_shard(group).collected_horizon = 0;
+  MutationLoader loader(tables_);
   const auto keys = take_keys(
       tables_.reader, tables_.entries, make_id_range(KeyPrefix::kEntry, group, {}), cursor,
-      [&](std::string_view key) { load_removal(tables_, group, parse_trailing_id(key)); });
+      [&](std::string_view key) { loader.load_removal(group, parse_trailing_id(key)); });
   if (!keys) return false;
   for (const std::string& key : *keys) discard_write(group, parse_trailing_id(key));
   tables_.limit_memory();
@@ -191,9 +194,10 @@ bool LogApplier::drop_keys(KeyRange range, bool is_hidden, std::string& cursor) 
   const auto get_entry = [&](std::string_view key) -> const ObjectKeyEntry& {
     return tables_.object_keys.get_value(is_hidden ? toggle_hidden_key(key) : std::string(key));
   };
+  MutationLoader loader(tables_);
   const auto load_versions = [&](std::string_view key) {
     for (const KeyVersion& version : get_entry(key).versions) {
-      load_removal(tables_, GroupId(parse_trailing_number(key)), version.id);
+      loader.load_removal(GroupId(parse_trailing_number(key)), version.id);
     }
   };
   const auto keys = take_keys(tables_.reader, tables_.object_keys, range, cursor, load_versions);

@@ -58,7 +58,7 @@ void code_extent(Coder& coder, auto& extent, const RecordLocation& base) {
 
 template <class Coder>
 void code_id_entry(Coder& coder, auto& entry, const WriteId& id) {
-  static_assert(boost::pfr::tuple_size_v<BlobEntry> == 6, "append the new field to the layout");
+  static_assert(boost::pfr::tuple_size_v<BlobEntry> == 7, "append the new field to the layout");
   if (coder.code_presence(entry.write)) code_write_entry(coder, *entry.write, id);
   const RecordLocation base = entry.write ? entry.write->location : RecordLocation();
   auto& blob = entry.blob;
@@ -72,8 +72,9 @@ void code_id_entry(Coder& coder, auto& entry, const WriteId& id) {
     coder.code_unless(link.write, id);
     coder.code_value(link.row_count);
   }
-  if (coder.code_continuation(blob.placement_hash.has_value()))
-    coder.code_value(blob.placement_hash);
+  if (!coder.code_continuation(blob.placement_hash || blob.link_row_count > 0)) return;
+  coder.code_value(blob.placement_hash);
+  if (coder.code_continuation(blob.link_row_count > 0)) coder.code_value(blob.link_row_count);
 }
 
 template <class Coder>

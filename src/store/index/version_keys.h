@@ -17,6 +17,13 @@ inline bool is_listed_as_tombstone(const ObjectKeyEntry& entry, const Version& v
   return entry.has_history ? is_deleted(version) : version.is_tombstone;
 }
 
+// Release 0.4.0 has logged withdrawals of live versions, which an index rebuild can apply first.
+inline bool replaces_withdrawal(const WriteRecord& record, const WriteRecord& stored) {
+  return stored.version && stored.version->kind == WriteKind::kWithdrawal && record.version &&
+         record.version->kind != WriteKind::kWithdrawal && stored.key == record.key &&
+         stored.blobs == record.blobs;
+}
+
 bool contains_version(const ObjectKeyEntry& entry, const KeyVersion& version);
 
 // Returns the entry that has the highest version of `key`. Until a name has a history, that of its

@@ -164,7 +164,8 @@ Task<> ColdWriter::apply_entries(std::vector<ColdEntry> entries) {
         std::span(entries).subspan(first, std::min(kEntriesPerStep, entries.size() - first));
     if (tables.is_write_back_late()) co_await tables.wait_for_write_back();
     co_await tables.run_step([&] {
-      for (const ColdEntry& entry : step) load_log_record(tables, entry.record);
+      MutationLoader loader(tables);
+      for (const ColdEntry& entry : step) loader.load_log_record(entry.record);
     });
     if (context_.failure.has_failed()) co_return;
     for (const auto& [record, extent] : step) {
