@@ -5,6 +5,7 @@ With a --seed that is a multiple of 3, it services the rack of the monitor leade
 
 import argparse
 import json
+import math
 import os
 from dataclasses import asdict
 
@@ -63,6 +64,11 @@ def print_figures(result: CycleResult) -> None:
             f" {host.disk_mb_per_s:10.0f} {host.mean_sync_ms:8.1f} ms"
         )
     grants = " and ".join(f"{duration_s:.2f} s" for duration_s in result.grant_durations_s)
+    durations_s = result.catch_up_durations_s
+    catch_ups = ", ".join(
+        f"{fraction:.0%} after {durations_s[math.ceil(fraction * len(durations_s)) - 1]:.1f} s"
+        for fraction in (0.5, 0.9, 1)
+    )
     rows = {
         "Requests": f"{total['count']:,} at {total['ops_per_s']:,.0f}/s,"
         f" {total['mb_per_s']:,.1f} MB/s",
@@ -78,6 +84,7 @@ def print_figures(result: CycleResult) -> None:
         "Leases granted in": grants,
         "Lease refused in": f"{result.refusal_duration_s:.3f} s",
         "Back to 12 pieces": f"{result.recovery_duration_s:.2f} s after the rack's return",
+        "Nodes caught up": catch_ups,
         "Audit": "passed" if result.has_audit_passed else "FAILED",
     }
     print()

@@ -39,6 +39,8 @@ class CycleResult:
     step_times_s: dict[str, float] = field(default_factory=dict)
     # From the start of the rack's processes until every stripe has 12 pieces.
     recovery_duration_s: float = 0
+    # Likewise for each node of the rack, in ascending order.
+    catch_up_durations_s: list[float] = field(default_factory=list)
     steps_end_s: float = 0  # When the last maintenance step ended, from the start of the load.
     has_audit_passed: bool = False
 
@@ -144,9 +146,7 @@ class MaintenanceCycle:
         self._record_step("rack returns")
         return_time = time.monotonic()
         cluster.run_local("start", "--rack", rack)
-        # Each poll starts a process, which takes a CPU from the nodes that are pinned to it.
-        wait_until(self._has_caught_up, "every node has caught up", timeout_s=600, interval_s=0.5)
-        self._result.recovery_duration_s = time.monotonic() - return_time
+        self._wait_for_catch_up(rack, return_time)
         cluster.run_command("maintenance", "release", "--rack", rack)
         self._report_timed_step(f"Every stripe has 12 pieces again. Released rack {rack}.")
 
@@ -192,13 +192,23 @@ class MaintenanceCycle:
             raise CommandError(request)
         self._report_timed_step(f"A lease for racks {' and '.join(racks)} was refused as unsafe.")
 
-    def _has_caught_up(self) -> bool:
-        """Ignores the new rack's nodes, whose switches in progress count as catching up."""
-        nodes = self._cluster.get_status()["nodes"]
-        new_rack = max(node["rack"] for node in nodes)
-        return all(
-            node["up"] and not node["catching_up"] for node in nodes if node["rack"] != new_rack
-        )
+    def _wait_for_catch_up(self, rack: str, return_time: float) -> None:
+        durations_s: dict[str, float] = {}
+
+        def has_caught_up() -> bool:
+            """Ignores the new rack's nodes, whose switches in progress count as catching up."""
+            nodes = self._cluster.get_status()["nodes"]
+            is_complete = {node["name"]: node["up"] and not node["catching_up"] for node in nodes}
+            for node in nodes:
+                if node["rack"] == rack and is_complete[node["name"]]:
+                    durations_s.setdefault(node["name"], time.monotonic() - return_time)
+            new_rack = max(node["rack"] for node in nodes)
+            return all(is_complete[node["name"]] for node in nodes if node["rack"] != new_rack)
+
+        # Each poll starts a process, which takes a CPU from the nodes that are pinned to it.
+        wait_until(has_caught_up, "every node has caught up", timeout_s=600, interval_s=0.5)
+        self._result.recovery_duration_s = time.monotonic() - return_time
+        self._result.catch_up_durations_s = sorted(durations_s.values())
 
     def _record_step(self, name: str) -> None:
         self._result.step_times_s[name] = self._get_elapsed_s()
