@@ -80,3 +80,29 @@ of that GET then had a median of 0.4 ms, as before the grid, against 12 to 13 ms
 
 A node's poll has a fixed cost: two wake-ups of the event loop and four of a disk thread. At 83 polls/s on 240 nodes, each 100 us of it are 114 us per request
 at 17,500/s. So the nodes' target of 360 us needs a cheaper commit, not fewer packets.
+
+## Each rule alone
+
+These rules had been chosen by CPU time, so we timed each by latency. A temporary build switched one rule per window of 4 s in a steady load of 35,000 requests/s on 240 nodes, on an idle machine.
+**Each entry is one window.** In a run without any switch, the writes' p99 varied from 41 to 120 ms through the disk's bursts, but their median only from 27 to 32 ms. So the table has medians and 90th percentiles.
+
+| One gateway | Reads, ms | Writes, ms | Gateway's cores | Nodes' cores |
+|---|---|---|---|---|
+| All rules | 5.5, 13.6 | 29, 34 | 5.0 | 8.0 |
+| **Event loops without their tick of 1 ms (chosen)** | 2.6, 9.0 | 26, 30 | 4.9 | 8.0 |
+| No aligned sends, and so no tick either | 2.6, 8.1 | 26, 31 | 5.2 | 8.7 |
+| No inline commits | 5.3, 13.2 | 31, 37 | 4.7 | 8.5 |
+| No grid; commits every 12 ms | 2.9, 6.3 | 31, 38 | 6.0 | 11.4 |
+| A grid and commits at 6 ms | 5.6, 9.9 | 49, 60 | 5.0 | 11.8 |
+
+| Four gateways | Reads, ms | Writes, ms | Gateways' cores | Nodes' cores |
+|---|---|---|---|---|
+| All rules | 8.1, 17.4; 7.6, 16.9 | 34, 44; 33, 42 | 6.6; 6.9 | 10.4; 10.6 |
+| **No tick (chosen)** | 6.3, 15.5; 8.3, 21.5 | 31, 43; 38, 53 | 7.3; 8.3 | 10.9; 12.4 |
+| No aligned sends | 6.1, 12.2; 7.2, 18.2 | 29, 38; 39, 58 | 8.7; 8.7 | 12.2; 12.5 |
+| No tick and no inline commits | 7.9, 21.0 | 38, 51 | 8.0 | 12.8 |
+| No tick and no grid | 10.9, 25.6 | 48, 83 | 9.3 | 14.2 |
+
+The latency that [we had attributed to aligned sends](latency-of-quiet-windows.md) was that of the event loops' tick, which a request passes three or four times. It is deleted.
+With four gateways that costs about one core, and the windows show no clear gain or loss. Aligned sends, the grid and inline commits stay: without any one of them, no write is faster, and the nodes need more of the CPUs that the rack's return saturates.
+With a shorter grid, the disk's mean request rose from 0.4 to 2 ms.
