@@ -1,9 +1,11 @@
-# G106: with versioning, a contended copy to the same key gets 503
+# G106: with versioning, a contended copy to the same key got 503
 
-**Open. Found by** a model-run tester of the fix of L106, which caused it: 11 of 57 copies by four clients failed, and 7 of 49 beside one client that repeats a PUT. On 0.4.0 none failed, because the copy undid the other write. So the fix stays.
+**Found by** a model-run tester of the fix of L106, which caused it: 11 of 57 copies by four clients failed, and 7 of 49 beside one client that repeats a PUT. On 0.4.0 none failed, because the copy undid the other write.
 
-**Suspected cause.** Each attempt of `copy_replaceable_version` enters the key's queue anew, and is then late.
+**Cause.** Each attempt of `copy_replaceable_version` entered the key's queue anew, and was then late.
 
-**Not built.** One `ArrivalOrder` for all attempts, as in `write_revision`. The attempts are in the S3 layer, which has no access to it yet.
+**Fix.** All attempts share one `ArrivalOrder`, and wait for their predecessors before they read the source again, as a revision does.
 
-**Test.** `test_concurrent_copies_to_the_same_key_succeed` is the expected failure.
+**Test.** `test_concurrent_copies_to_the_same_key_succeed`.
+
+**Cost.** Later writes of the key wait for the copy's second attempt.

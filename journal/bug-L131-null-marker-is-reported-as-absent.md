@@ -1,9 +1,11 @@
-# L131: a change of the null version gets 404 instead of 405
+# L131: a change of the null version got 404 instead of 405
 
-**Open. Found by** a model-run tester of the fix of L102, which by reading caused it: 3 of 1,160 bursts in a suspended bucket, without a fault.
+**Found by** a model-run tester of the fix of L102, which by reading caused it: 3 of 1,160 bursts in a suspended bucket, without a fault.
 
-**Cause.** If a delete marker replaces the null version during a tag or ACL change, `revise_version` returns `kNotFound`, which becomes `NoSuchVersion`. The change has no effect, which is right. The simulation's checker accepts that answer.
+**Cause.** If a delete marker replaced the null version during a tag or ACL change, `revise_version` returned `kNotFound`, which became `NoSuchVersion`. The simulation's checker accepted that answer.
 
-**Not built.** `revise_object` could read the version again, and answer for the marker or start anew.
+**Fix.** It returns the marker, for which `revise_object` answers 405. Reading the version again would have needed a loop, and would have left the checker unable to tell the two outcomes apart. It now requires the marker.
 
-**Test.** `test_null_version_that_becomes_a_marker_is_not_absent` is the expected failure.
+**The same mistake elsewhere.** A change without a version id, and the source of a copy, got a 404 without the marker's headers if the key was written again before the read of that marker. Both now start again, as a GET does.
+
+**Test.** `test_null_version_that_becomes_a_marker_is_not_absent`.

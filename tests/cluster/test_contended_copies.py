@@ -3,7 +3,6 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from support.known_bugs import check_known_bug, expect_known_bug
 from support.observed_cluster import ObservedCluster
 from support.s3_client import HttpClient, create_boto_client
 from support.versions import create_versioned_bucket, put_version
@@ -12,7 +11,6 @@ CLIENT_COUNT = 8
 DURATION_S = 4
 
 
-@expect_known_bug("G106", is_deterministic=False)
 def test_concurrent_copies_to_the_same_key_succeed(cluster: ObservedCluster) -> None:
     description = cluster.read_description()
     boto_client = create_boto_client(description)
@@ -31,5 +29,4 @@ def test_concurrent_copies_to_the_same_key_succeed(cluster: ObservedCluster) -> 
 
     with ThreadPoolExecutor(CLIENT_COUNT) as executor:
         statuses = set.union(*executor.map(copy_repeatedly, range(CLIENT_COUNT)))
-    assert statuses <= {200, 503}
-    check_known_bug(statuses == {200}, "a copy got 503")
+    assert statuses == {200}

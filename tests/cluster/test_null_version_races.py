@@ -4,7 +4,6 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from support.known_bugs import check_known_bug, expect_known_bug
 from support.observed_cluster import ObservedCluster
 from support.s3_client import HttpClient, create_boto_client
 from support.versions import create_versioned_bucket, put_version, set_versioning
@@ -12,7 +11,6 @@ from support.versions import create_versioned_bucket, put_version, set_versionin
 DURATION_S = 5
 
 
-@expect_known_bug("L131", is_deterministic=False)
 def test_null_version_that_becomes_a_marker_is_not_absent(cluster: ObservedCluster) -> None:
     description = cluster.read_description()
     boto_client = create_boto_client(description)
@@ -37,4 +35,4 @@ def test_null_version_that_becomes_a_marker_is_not_absent(cluster: ObservedClust
                 has_failed.set()
         client.connection.close()
         future.result()
-    check_known_bug(not has_failed.is_set(), "the change got 404, although the version exists")
+    assert not has_failed.is_set(), "the change got 404, although the version exists"

@@ -247,8 +247,12 @@ Task<Result<Version>> VersionClient::write_revision(ObjectKey key, AttributeUpda
       continue;
     }
     DODECA_CO_RETURN_IF_ERROR(record);
-    if (*version_key.version_id == kNullVersionId && record->version->extension->is_delete_marker)
-      co_return make_error(ErrorCode::kNotFound, "a delete marker has replaced the null version");
+    if (*version_key.version_id == kNullVersionId && record->version->extension->is_delete_marker) {
+      if (selects_latest)
+        co_return make_error(ErrorCode::kNotFound, "a delete marker has replaced the null version");
+      order.leave_queue(/*may_take_effect=*/false);
+      co_return *record->version;
+    }
     auto owned_command = std::make_unique<VersionRevisionCommand>(context_.connection, version_key,
                                                                   options.bypasses_governance,
                                                                   *record, update, selects_latest);
@@ -284,10 +288,15 @@ Task<Status> VersionClient::restore_version(WriteRecord source, WriteCondition c
   co_return (co_await link_version(std::move(source), is_allowed)).map([](const Version&) {});
 }
 
+ArrivalOrder VersionClient::make_link_order(Requester& requester) const {
+  return ArrivalOrder(context_.connection, &requester, {.is_ordered = true});
+}
+
 Task<Result<Version>> VersionClient::link_version(WriteRecord source, WriteCondition condition,
-                                                  Requester* requester) {
+                                                  ArrivalOrder* order) {
   OrderedWrite write(context_, finisher_, make_head_key(source.key),
-                     std::make_unique<ConditionalWriteCommand>(std::move(condition)), requester);
+                     std::make_unique<ConditionalWriteCommand>(std::move(condition)),
+                     order != nullptr ? order->get_requester() : nullptr, order);
   DODECA_CO_RETURN_IF_ERROR(
       co_await write.commit_links(std::move(source.blobs), std::move(source.version->attributes)));
   co_return write.get_version();

@@ -36,7 +36,8 @@ class VersionClient {
                                                       VersionChangeOptions options = {});
   // Changes the metadata or the lock of the version `key`, and returns the result. A kObject key
   // selects the version that is the latest when the change takes effect. Returns kNotFound if there
-  // is none, and kPermissionDenied if its retention would be weakened.
+  // is none, and kPermissionDenied if its retention would be weakened. If `key` names the null
+  // version and that is a delete marker, it returns the unchanged marker.
   Task<Result<Version>> revise_version(ObjectKey key, AttributeUpdate update,
                                        VersionChangeOptions options = {});
   // Adds a version with the content and the metadata of `source`, whose blobs it links, or a delete
@@ -46,7 +47,9 @@ class VersionClient {
   // Adds a version with the blobs and the attributes of `source`, a version of the same name, and
   // returns it. Returns kFailedPrecondition if those blobs have been freed.
   Task<Result<Version>> link_version(WriteRecord source, WriteCondition condition,
-                                     Requester* requester = nullptr);
+                                     ArrivalOrder* order = nullptr);
+  // For all calls of link_version of one request. After a failure, the caller leaves the queue.
+  ArrivalOrder make_link_order(Requester& requester) const;
   // Returns the version `key`, which may be a delete marker, or kNotFound.
   Task<Result<WriteRecord>> read_version(ObjectKey key);
   // Whoever reports that a version is absent calls this first, because its removal may have failed

@@ -2,6 +2,7 @@
 
 #include "object/tails/linked_copy.h"
 #include "object/tails/reencoding.h"
+#include "object/write/arrival_order.h"
 #include "record/tag_revision.h"
 #include "s3/abandonment/keep_alive.h"
 #include "s3/authorization/authorizer.h"
@@ -141,8 +142,9 @@ Task<S3Result<std::unique_ptr<ObjectReader>>> open_copy_source(OperationContext&
   if (!reader) {
     DODECA_CO_RETURN_IF_ERROR(
         co_await confirm_bucket(context.backend, source.bucket, *source_bucket));
-    co_return (co_await explain_read_error(context.backend, *key, reader.error()))
-        .value_or(convert_read_error(reader.error(), key->name));
+    if (auto failure = co_await explain_read_error(context.backend, *key, reader.error()))
+      co_return std::move(*failure);
+    co_return co_await open_copy_source(context, source);
   }
 
   DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
@@ -246,7 +248,8 @@ HttpResponse add_version_headers(OperationContext& context, const ObjectReader& 
 // Returns nothing in that case. `head` is null for an absent or deleted object.
 Task<S3Result<std::optional<HttpResponse>>> link_version_after_head(OperationContext& context,
                                                                     ObjectReader& reader,
-                                                                    const Version* head) {
+                                                                    const Version* head,
+                                                                    ArrivalOrder& order) {
   const S3Result<std::optional<Checksum>> checksum =
       co_await compute_requested_checksum(context, reader);
   DODECA_CO_RETURN_IF_ERROR(checksum);
@@ -271,7 +274,7 @@ Task<S3Result<std::optional<HttpResponse>>> link_version_after_head(OperationCon
            object->metadata == head->attributes.metadata;
   };
   const Result<Version> version = co_await context.backend.find_version_client()->link_version(
-      std::move(copy), is_allowed, &context.requester);
+      std::move(copy), is_allowed, &order);
   if (has_error_code(version, ErrorCode::kConditionFailed)) DODECA_CO_RETURN_IF_ERROR(refusal);
   if (has_error_code(version, ErrorCode::kConditionFailed) ||
       has_error_code(version, ErrorCode::kFailedPrecondition)) {
@@ -282,10 +285,8 @@ Task<S3Result<std::optional<HttpResponse>>> link_version_after_head(OperationCon
                                 make_copy_response(version->attributes, /*is_part=*/false));
 }
 
-// A write of the key can replace its latest or its null version. So a copy of those to the same key
-// must directly follow the head that preceded the read of its source.
-OperationTask copy_replaceable_version(OperationContext& context, const Resource& source,
-                                       std::unique_ptr<ObjectReader> reader) {
+OperationTask run_self_copy_attempts(OperationContext& context, const Resource& source,
+                                     std::unique_ptr<ObjectReader> reader, ArrivalOrder& order) {
   for (int attempt_count = 0; attempt_count < kMaxSelfCopyAttemptCount; ++attempt_count) {
     std::optional<Version> head;
     if (!source.parameters.empty()) {
@@ -302,13 +303,25 @@ OperationTask copy_replaceable_version(OperationContext& context, const Resource
     }
     if (source.parameters.empty()) head = reader->get_record().version;
     S3Result<std::optional<HttpResponse>> response =
-        co_await link_version_after_head(context, *reader, head ? &*head : nullptr);
+        co_await link_version_after_head(context, *reader, head ? &*head : nullptr, order);
     DODECA_CO_RETURN_IF_ERROR(response);
     if (*response) co_return std::move(**response);
+    DODECA_CO_RETURN_IF_ERROR(co_await order.wait_for_predecessors());
   }
   co_return make_error(ErrorCode::kUnavailable,
                        "key={} was written during each of attempt_count={} copies to itself",
                        context.request.key, kMaxSelfCopyAttemptCount);
+}
+
+// A write of the key can replace its latest or its null version. So a copy of those to the same key
+// must directly follow the head that preceded the read of its source.
+OperationTask copy_replaceable_version(OperationContext& context, const Resource& source,
+                                       std::unique_ptr<ObjectReader> reader) {
+  ArrivalOrder order = context.backend.find_version_client()->make_link_order(context.requester);
+  S3Result<HttpResponse> response =
+      co_await run_self_copy_attempts(context, source, std::move(reader), order);
+  if (!response) order.leave_queue(/*may_take_effect=*/response.error().code.status >= 500);
+  co_return response;
 }
 
 // A copy that may take long must be ordered, so that its early response can reserve a version id.

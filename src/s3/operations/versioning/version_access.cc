@@ -135,22 +135,28 @@ Task<S3Result<Version>> read_selected_version(OperationContext& context) {
 
 Task<S3Result<Version>> revise_object(OperationContext& context, AttributeUpdate update,
                                       RevisionKind kind) {
-  const S3Result<WriteRecord> record = co_await read_record(context);
-  DODECA_CO_RETURN_IF_ERROR(record);
-  // The change may follow another base than `record`.
-  S3Status authorization;
-  const auto update_if_authorized = [&](ObjectAttributes& attributes) {
-    authorization = context.access.authorize_object(attributes);
-    return authorization && update(attributes);
-  };
-  Result<Version> version = co_await revise_record(context, *record, update_if_authorized, kind);
-  if (version) co_return std::move(*version);
-  const Error& error = version.error();
-  if (error.code == ErrorCode::kConditionFailed) DODECA_CO_RETURN_IF_ERROR(authorization);
-  const ObjectKey key = get_selected_key(context, *record);
-  if (error.code != ErrorCode::kNotFound) co_return convert_change_error(error, key);
-  co_return (co_await explain_read_error(context.backend, key, error))
-      .value_or(convert_read_error(error, key.name));
+  // Each repetition follows a deletion and a write of the key.
+  while (true) {
+    const S3Result<WriteRecord> record = co_await read_record(context);
+    DODECA_CO_RETURN_IF_ERROR(record);
+    // The change may follow another base than `record`.
+    S3Status authorization;
+    const auto update_if_authorized = [&](ObjectAttributes& attributes) {
+      authorization = context.access.authorize_object(attributes);
+      return authorization && update(attributes);
+    };
+    Result<Version> version = co_await revise_record(context, *record, update_if_authorized, kind);
+    if (version) {
+      DODECA_CO_RETURN_IF_ERROR(check_not_delete_marker(*version));
+      co_return std::move(*version);
+    }
+    const Error& error = version.error();
+    if (error.code == ErrorCode::kConditionFailed) DODECA_CO_RETURN_IF_ERROR(authorization);
+    const ObjectKey key = get_selected_key(context, *record);
+    if (error.code != ErrorCode::kNotFound) co_return convert_change_error(error, key);
+    if (auto failure = co_await explain_read_error(context.backend, key, error))
+      co_return std::move(*failure);
+  }
 }
 
 VersionChangeOptions make_change_options(OperationContext& context) {

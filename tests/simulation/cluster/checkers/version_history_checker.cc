@@ -51,7 +51,7 @@ bool apply_access(const VersionAccess& access, VersionAccess::Mode mode, Stack& 
   if (entry == stack.end()) return access.outcome == kAbsent;
   // A revision of the null version does not apply to a delete marker that has replaced it.
   if (access.kind == kSetHold && entry->is_null && entry->is_delete_marker)
-    return access.outcome == kAbsent;
+    return access.outcome == kNullMarker;
   if (access.kind == kRemove && entry->has_hold) return access.outcome == kLocked;
   if (access.kind == kSetHold) entry->has_hold = access.has_hold;
   if (access.kind == kRemove) stack.erase(entry);
@@ -151,7 +151,7 @@ std::string format_version_access(const VersionAccess& access) {
   constexpr std::array kKindNames = {"put",          "delete", "read head",
                                      "read version", "remove", "set hold"};
   constexpr std::array kModeNames = {"", " unversioned", " suspended", " enabled"};
-  constexpr std::array kOutcomeNames = {"", " absent", " locked"};
+  constexpr std::array kOutcomeNames = {"", " absent", " locked", " null marker"};
   return fmt::format("{} value={}{}{}{}{} in [{}, {}]", kKindNames.at(std::size_t(access.kind)),
                      static_cast<std::int64_t>(access.value),
                      kModeNames.at(std::size_t(access.mode)),

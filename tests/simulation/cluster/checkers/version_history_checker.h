@@ -25,7 +25,7 @@ struct VersionAccess {
     kSetHold,
   };
   enum class Mode : std::uint8_t { kUnknown, kUnversioned, kSuspended, kEnabled };
-  enum class Outcome : std::uint8_t { kSuccess, kAbsent, kLocked };
+  enum class Outcome : std::uint8_t { kSuccess, kAbsent, kLocked, kNullMarker };
 
   Kind kind = Kind::kReadHead;
   std::uint64_t value = kAbsentValue;

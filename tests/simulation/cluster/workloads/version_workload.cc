@@ -250,6 +250,7 @@ Task<Status> VersionWorkload::run_version_operation(Machine& gateway, int name_i
   VersionAccess* access =
       kind == kReadVersion ? nullptr : &state.history.emplace_back(started_access);
   Status status;
+  bool is_null_marker = false;
   if (kind == kRemove) {
     const auto version = co_await client.remove_version(key);
     status = version.map([](const auto&) {});
@@ -260,6 +261,7 @@ Task<Status> VersionWorkload::run_version_operation(Machine& gateway, int name_i
       return true;
     });
     status = version.map([](const auto&) {});
+    is_null_marker = version && value == kNullTarget && version->extension->is_delete_marker;
   } else {
     status = (co_await client.read_version(key)).map([](const auto&) {});
   }
@@ -269,6 +271,7 @@ Task<Status> VersionWorkload::run_version_operation(Machine& gateway, int name_i
   if (access == nullptr) access = &state.history.emplace_back(started_access);
   access->end_time = ++sequence_number_;
   access->outcome = is_locked ? kLocked : is_absent ? kAbsent : kSuccess;
+  if (is_null_marker) access->outcome = kNullMarker;
   if (is_locked) cluster_.report.count_event("versions: hold refuses a removal");
   co_return Status{};
 }
