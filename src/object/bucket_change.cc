@@ -2,6 +2,7 @@
 
 #include "bucket/cors_section.h"
 #include "bucket/lifecycle.h"
+#include "object/bucket_arrivals.h"
 #include "object/expiry/staged_expiries.h"
 
 namespace dodeca {
@@ -23,7 +24,8 @@ Task<Result<LeaderArrival>> fetch_arrival(ClusterConnection& connection, Request
     const TimePoint now = runtime.get_time();
     if (is_first_attempt && now - send_time > kMaxPromptWriteAge / 2) continue;
     const Duration min_time = time->since_election - (now - arrival.estimated_time);
-    co_return LeaderArrival{time->leadership_id, min_time, min_time + kMaxPromptWriteAge};
+    co_return LeaderArrival{time->leadership_id, min_time,
+                            min_time - arrival.max_read_delay + kMaxPromptWriteAge};
   }
 }
 
@@ -38,6 +40,7 @@ Task<Result<Epoch>> send_request(ClusterConnection& connection, Request request,
 // The leader may take `extra_time` beyond `deadline` for its response.
 template <class Request>
 Task<Result<Epoch>> send_with_arrival(ClusterConnection& connection, Request request,
+                                      std::string name, bool is_deletion,
                                       const Requester* requester, TimePoint deadline,
                                       Duration extra_time) {
   while (true) {
@@ -46,6 +49,14 @@ Task<Result<Epoch>> send_with_arrival(ClusterConnection& connection, Request req
           co_await fetch_arrival(connection, requester->get_arrival(), deadline);
       DODECA_CO_RETURN_IF_ERROR(arrival);
       request.arrival = *arrival;
+      // The leader knows neither the arrivals before its election nor those of a CreateBucket that
+      // has found its bucket.
+      if (arrival->max_time < 0s || is_deletion) {
+        DODECA_CO_RETURN_IF_ERROR(
+            co_await check_no_later_bucket_arrival(connection, name, requester->get_arrival()));
+      }
+      DODECA_CO_RETURN_IF_ERROR(
+          co_await record_bucket_arrival(connection, name, requester->get_arrival()));
     }
     const Result<Epoch> epoch = co_await send_request(connection, request, deadline + extra_time);
     if (!has_error_code(epoch, ErrorCode::kStaleEpoch)) co_return epoch;
@@ -84,8 +95,9 @@ Task<Result<Epoch>> change_bucket(ClusterConnection& connection, ChangeBucketReq
                                       std::holds_alternative<SetBucketVersioning>(change)
                                   ? kMaxPersistenceTime
                                   : 0s;
-  const Result<Epoch> epoch = co_await send_with_arrival(connection, ChangeBucketRequest{change},
-                                                         requester, deadline, extra_time);
+  const Result<Epoch> epoch = co_await send_with_arrival(
+      connection, ChangeBucketRequest{change}, find_changed_name(change, *connection.get_map()),
+      std::holds_alternative<DeleteBucketRequest>(change), requester, deadline, extra_time);
   if (!epoch || setting == nullptr || setting->change.section_name != LifecycleSection::kName)
     co_return epoch;
   DODECA_CO_RETURN_IF_ERROR(
@@ -96,8 +108,9 @@ Task<Result<Epoch>> change_bucket(ClusterConnection& connection, ChangeBucketReq
 
 Task<Result<Epoch>> change_identity(ClusterConnection& connection, ChangeIdentityRequest request,
                                     const Requester& requester) {
-  return send_with_arrival(connection, std::move(request), &requester,
-                           connection.get_runtime().get_time() + kChangeTimeout,
+  std::string name = request.change.name;
+  return send_with_arrival(connection, std::move(request), std::move(name), /*is_deletion=*/false,
+                           &requester, connection.get_runtime().get_time() + kChangeTimeout,
                            kMaxPersistenceTime);
 }
 

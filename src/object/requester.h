@@ -15,6 +15,11 @@ inline constexpr Duration kMaxPromptWriteAge = 250ms;
 struct RequestArrival {
   TimePoint estimated_time;
   TimePoint max_time;  // Certainly after the client began the request.
+  // By how much the gateway may have postponed estimated_time, because it did not read its socket.
+  Duration max_read_delay{};
+
+  // The request undoes none that arrived kMaxPromptWriteAge after this time.
+  TimePoint get_min_time() const { return estimated_time - max_read_delay; }
 };
 
 // The id that a client gets for its version before the write has ended.

@@ -61,4 +61,7 @@ struct ChangeBucketRequest {
   std::optional<LeaderArrival> arrival;  // Without it, the change follows all others.
 };
 
+// Returns the name of the bucket that `change` is for, or an empty one if `map` lacks its id.
+std::string find_changed_name(const ChangeBucketRequest::Change& change, const ClusterMap& map);
+
 }  // namespace dodeca

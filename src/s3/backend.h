@@ -26,6 +26,10 @@ class Backend {
   // Returns kAlreadyExists if the name is in use.
   virtual Task<Status> create_bucket(std::string name, std::string owner, ChangeOrigin origin,
                                      const Requester* requester) = 0;
+  // For a CreateBucket that may find its bucket. See record_bucket_arrival.
+  virtual Task<Status> record_bucket_creation(std::string /*name*/, RequestArrival /*arrival*/) {
+    co_return Status{};
+  }
   // Returns kFailedPrecondition if the bucket has an object. Updates the local map.
   virtual Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin,
                                      Requester* requester) = 0;

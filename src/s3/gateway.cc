@@ -3,6 +3,7 @@
 #include "bucket/lifecycle.h"
 #include "cluster/map_confirmation.h"
 #include "http/http_server.h"
+#include "object/bucket_arrivals.h"
 #include "object/bucket_change.h"
 #include "object/bucket_deletion.h"
 #include "object/multipart/upload_expiry.h"
@@ -64,6 +65,11 @@ class ClusterBackend final : public s3::Backend {
                                 std::move(origin), std::move(owner)};
     DODECA_CO_RETURN_IF_ERROR(co_await change_bucket(connection_, std::move(request), requester));
     co_return {};
+  }
+
+  Task<Status> record_bucket_creation(std::string name, RequestArrival arrival) override {
+    co_return co_await retry_after_pause(
+        [&] { return record_bucket_arrival(connection_, name, arrival); });
   }
 
   Task<Status> delete_bucket(BucketId bucket, ChangeOrigin origin, Requester* requester) override {

@@ -3,8 +3,9 @@
 namespace dodeca {
 namespace {
 
-// A leader does not know the arrivals that its predecessor has admitted. This is the time for which
-// a request may have waited for the election.
+// A leader does not know the arrivals that its predecessor has admitted, and the records of
+// object/bucket_arrivals.h do not outlast restarts. A request may have waited this long for the
+// election.
 constexpr Duration kMaxAgeAtElection = 2s;
 
 }  // namespace

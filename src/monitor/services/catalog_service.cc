@@ -101,17 +101,8 @@ Task<Result<LeaderTime>> CatalogService::handle_request(GetLeaderTimeRequest /*r
 
 Status CatalogService::admit_change(const ChangeBucketRequest::Change& change,
                                     const LeaderArrival& arrival) {
-  if (const auto* creation = std::get_if<CreateBucketRequest>(&change))
-    return arrivals_.admit_change(creation->name, arrival, context_.segment_id);
-  if (const auto* setting = std::get_if<SetBucketConfiguration>(&change))
-    return arrivals_.admit_change(setting->change.bucket_name, arrival, context_.segment_id);
-  const auto* versioning = std::get_if<SetBucketVersioning>(&change);
-  const BucketId id =
-      versioning != nullptr ? versioning->bucket : std::get<DeleteBucketRequest>(change).bucket;
-  for (const auto& [name, bucket] : context_.map.buckets) {
-    if (bucket.id == id) return arrivals_.admit_change(name, arrival, context_.segment_id);
-  }
-  return {};
+  const std::string name = find_changed_name(change, context_.map);
+  return name.empty() ? Status{} : arrivals_.admit_change(name, arrival, context_.segment_id);
 }
 
 // The commands are proposed in the order of their admission.

@@ -87,15 +87,21 @@ OperationTask create_bucket(OperationContext& context) {
     DODECA_CO_RETURN_IF_ERROR(validate_configuration(**configuration, context.region));
   }
 
+  const S3Status access = context.access.authorize({kCreateBucketAction, name});
   // rclone creates the bucket before every upload, which must not need the monitor leader.
   bool is_existing = false;
   if (const MapPointer map = context.backend.get_map(); map->buckets.contains(name)) {
     const BucketId bucket = map->buckets.at(name).id;
+    // An earlier DeleteBucket either finds this record, or has marked the bucket before the fence.
+    if (access) {
+      DODECA_CO_RETURN_IF_ERROR(
+          co_await context.backend.record_bucket_creation(name, context.requester.get_arrival()));
+    }
     DODECA_CO_RETURN_IF_ERROR(co_await pass_deletion_fence(context.backend, bucket));
-    is_existing = (co_await confirm_bucket(context.backend, name, bucket)).has_value();
+    is_existing = (co_await confirm_bucket(context.backend, name, bucket)).has_value() &&
+                  !context.backend.get_map()->header.deleting_buckets.contains(bucket);
   }
   // A key that may not create the bucket may still be told that it exists.
-  const S3Status access = context.access.authorize({kCreateBucketAction, name});
   if (!is_existing && !access) {
     const S3Result<BucketId> bucket = co_await find_bucket(context.backend, name);
     if (!bucket && bucket.error().code.name == kNoSuchBucket.name)

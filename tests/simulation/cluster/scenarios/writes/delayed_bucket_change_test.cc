@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "object/bucket_arrivals.h"
 #include "object/bucket_change.h"
 #include "object/bucket_deletion.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
@@ -97,6 +98,40 @@ TEST_F(DelayedBucketChangeTest, NewLeaderAdmitsOnlyARequestFromShortlyBeforeItsE
     EXPECT_EQ(finish_change().has_value(), age == 0s);
     cluster_.start_machine(leader);
     cluster_.simulator.run_for(10s);
+  }
+}
+
+TEST_F(DelayedBucketChangeTest, DoesNotUndoAChangeThatThePreviousLeaderHasAdmitted) {
+  // The leader's own limit refuses a request from over 2 s before its election.
+  int election_count = 0;
+  for (int trial = 0; trial < 5; ++trial) {
+    receive_request();
+    cluster_.simulator.run_for(kMaxPromptWriteAge + 50ms);
+    ASSERT_TRUE(change_promptly(make_setting(std::nullopt)));
+    Machine& leader = cluster_.get_leader();
+    cluster_.crash_machine(leader, CrashMode::kKill);
+    start_change(make_setting(Buffer("delayed")));
+    EXPECT_TRUE(has_error_code(finish_change(), ErrorCode::kSuperseded));
+    election_count += gateway_.process->get_time() - requester_.arrival.max_time < 2s ? 1 : 0;
+    cluster_.start_machine(leader);
+    cluster_.simulator.run_for(10s);
+  }
+  EXPECT_GT(election_count, 0);
+}
+
+TEST_F(DelayedBucketChangeTest, DeletionIsRefusedOnlyAfterALaterCreationOfTheExistingBucket) {
+  for (const bool is_creation_later : {true, false}) {
+    if (is_creation_later) receive_request();
+    cluster_.simulator.run_for(1s);
+    const TestRequester creator(operator_.process->get_time());
+    ASSERT_TRUE(cluster_.simulator.run_task(
+        *operator_.process, record_bucket_arrival(*operator_.connection, kName, creator.arrival)));
+    if (!is_creation_later) receive_request();
+    cluster_.simulator.run_for(1s);
+    const Status status = cluster_.simulator.run_task(
+        *gateway_.process, delete_bucket(*gateway_.connection, BucketId{kId}, {}, &requester_));
+    EXPECT_EQ(has_error_code(status, ErrorCode::kSuperseded), is_creation_later);
+    EXPECT_EQ(cluster_.get_map().buckets.contains(kName), is_creation_later);
   }
 }
 
