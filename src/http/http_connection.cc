@@ -45,6 +45,7 @@ Task<HttpResult<void>> HttpConnection::receive_input(TimePoint deadline) {
   if (has_error_code(bytes, ErrorCode::kTimeout)) co_return tl::unexpected(HttpError::kTimeout);
   if (!bytes || bytes->empty()) co_return tl::unexpected(HttpError::kIncomplete);
   parser_.append_input(std::move(*bytes));
+  read_delays_.finish_read();
   const TimePoint now = runtime_.get_time();
   max_input_gap_ = std::max(max_input_gap_, now - std::exchange(last_input_time_, now));
   co_return {};
@@ -130,6 +131,7 @@ Task<std::optional<HttpResult<HttpRequest>>> HttpConnection::read_request() {
   // The first read reopens the TCP window, and further bytes then hide the wait in the socket.
   if (request_count_ == 0) last_input_time_ -= stream_->get_input_age();
   max_input_gap_ = {};
+  read_delays_.begin_request(parser_.has_input());
   if (withholds_responses_ && !parser_.has_input()) co_await wait_for_pipelined_input();
   const bool has_input =
       parser_.has_input() || co_await receive_input(runtime_.get_time() + kIdleTimeout);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "http/http_parser.h"
+#include "http/read_delay_tracker.h"
 #include "runtime/network.h"
 #include "runtime/synchronization.h"
 
@@ -36,7 +37,10 @@ class HttpConnection : private HttpExchange {
   Task<HttpResult<Buffer>> read_next() override;
   Address get_remote_address() const override { return stream_->get_remote_address(); }
   std::string_view get_proxied_host() const override { return stream_->proxied_host; }
-  Duration get_input_age() const override { return stream_->get_input_age(); }
+  Duration get_input_age() const override { return read_delays_.get_input_age(); }
+  Duration get_max_read_delay() const override {
+    return read_delays_.get_max_read_delay(parser_.has_input());
+  }
   Duration get_hang_up_age() const override { return stream_->get_hang_up_age(); }
   bool detect_hang_up() override { return has_failed_probe_ || stream_->detect_hang_up(); }
   TimePoint estimate_min_send_time() const override { return last_input_time_ - max_input_gap_; }
@@ -67,6 +71,7 @@ class HttpConnection : private HttpExchange {
   std::unique_ptr<Stream> stream_;
   HttpHandler& handler_;
   HttpParser parser_;
+  ReadDelayTracker read_delays_{runtime_, *stream_};
   bool is_keep_alive_ = true;
   bool has_announced_keep_alive_ = false;  // In the header of the last response.
   // No response may follow, because the client reads none. Its requests are still served.

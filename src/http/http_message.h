@@ -100,9 +100,11 @@ class HttpExchange : public RequestBody {
   virtual Address get_remote_address() const = 0;
   // See the members of Stream.
   virtual std::string_view get_proxied_host() const = 0;
-  virtual Duration get_input_age() const = 0;
   virtual Duration get_hang_up_age() const = 0;
   virtual bool detect_hang_up() = 0;
+  // See ReadDelayTracker. Both require that the request's last byte has been read.
+  virtual Duration get_input_age() const = 0;
+  virtual Duration get_max_read_delay() const = 0;
   // When the last input was read, minus the longest silence before and within the request.
   virtual TimePoint estimate_min_send_time() const = 0;
   // Call once, after the request's last byte and before any response. If the request may have been

@@ -11,6 +11,16 @@
 
 namespace dodeca {
 
+class ReadObserver {
+ public:
+  // Precedes each read of the socket. No unread byte arrived before `min_input_time`, which changes
+  // only after the socket has been empty.
+  virtual void observe_read(TimePoint min_input_time) = 0;
+
+ protected:
+  ~ReadObserver() = default;
+};
+
 // A reliable byte stream. At most one read and one write may be pending, and the stream must
 // outlive them. Destroying the stream closes it; bytes of completed writes are still delivered.
 class Stream {
@@ -46,6 +56,10 @@ class Stream {
   virtual Duration get_min_round_trip_time() const { return {}; }
   // The time since the peer's last bytes arrived, whether or not they have been read.
   virtual Duration get_input_age() const { return {}; }
+  // Whether bytes have arrived that no read has returned.
+  virtual bool has_unread_input() const { return false; }
+  // Requires: nothing has been written. A simulated stream does not call `observer`.
+  virtual void set_read_observer(ReadObserver& /*observer*/) {}
   // After the peer's FIN or reset, returns the time since its last bytes arrived; else zero.
   virtual Duration get_hang_up_age() const { return {}; }
   // Whether the peer has closed its output in any way. A TLS alert may precede the FIN by any time,

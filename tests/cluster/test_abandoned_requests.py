@@ -9,6 +9,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Optional
 from urllib.parse import urlsplit
@@ -18,7 +19,6 @@ import pytest
 from harness.cluster import JsonObject, wait_until
 from support.firewall import Firewall
 from support.half_close import HalfClosingClient
-from support.known_bugs import check_known_bug, expect_known_bug
 from support.objects import KIB, ObjectSet, compute_etag
 from support.observed_cluster import ClusterFactory, ObservedCluster
 from support.s3_client import HttpClient, presign_url
@@ -443,7 +443,6 @@ def test_requests_succeed_after_a_pause_that_exceeds_their_timeouts(
     assert client.send_request("PUT", "/new-bucket").status == 200
 
 
-@expect_known_bug("L103")
 def test_pipelined_request_does_not_make_a_paused_write_look_new(
     start_cluster: ClusterFactory, flags: list[str]
 ) -> None:
@@ -457,11 +456,30 @@ def test_pipelined_request_does_not_make_a_paused_write_look_new(
         objects.put_object("key", KIB)
         client.connection.sock.sendall(b"HEAD / HTTP/1.1\r\nHost: gateway\r\n\r\n")
     client.connection.getresponse()
-    check_known_bug(objects.read_object("key") != b"older", "the paused PUT has undone a later one")
+    assert objects.read_object("key") != b"older"
 
 
-# The gateway refuses the deletion if it is over 2 s old.
-@expect_known_bug("L103", is_deterministic=False)
+@pytest.mark.parametrize("has_later_write", [True, False])
+def test_body_beyond_the_socket_does_not_make_a_paused_write_look_new(
+    start_cluster: ClusterFactory, flags: list[str], has_later_write: bool
+) -> None:
+    cluster = start_cluster("--gateways=2", *flags)
+    objects = cluster.create_objects()
+    objects.put_object("key", KIB)
+    client = HttpClient(cluster.read_description(), 1)
+    assert client.send_request("HEAD", f"/{objects.bucket}").status == 200
+    body = bytes(16 * KIB * KIB)
+    with ThreadPoolExecutor(1) as executor:
+        with pause_second_gateway(cluster):
+            future = executor.submit(client.send_request, "PUT", f"/{objects.bucket}/key", body)
+            time.sleep(SDK_TIMEOUT_SECONDS)
+            if has_later_write:
+                objects.put_object("key", 2 * KIB)
+            time.sleep(SDK_TIMEOUT_SECONDS)
+        assert future.result().status == (503 if has_later_write else 200)
+    assert len(objects.read_object("key")) == (2 * KIB if has_later_write else len(body))
+
+
 def test_paused_bucket_deletion_does_not_undo_a_later_creation(
     start_cluster: ClusterFactory, flags: list[str]
 ) -> None:
@@ -473,5 +491,5 @@ def test_paused_bucket_deletion_does_not_undo_a_later_creation(
         clients[1].start_request("DELETE", path)
         time.sleep(CLIENT_TIMEOUT_SECONDS)
         assert clients[0].send_request("PUT", path).status == 200
-    status = clients[1].connection.getresponse().status
-    check_known_bug(status == 503, f"the paused DeleteBucket has got status={status}")
+    assert clients[1].connection.getresponse().status == 503
+    assert clients[0].send_request("HEAD", path).status == 200

@@ -8,7 +8,7 @@ namespace dodeca {
 Task<Status> check_no_later_part(Proposer& proposer, UploadId upload_id) {
   if (proposer.requester == nullptr) co_return Status{};
   ClusterConnection& connection = proposer.connection;
-  const TimePoint max_time = proposer.requester->get_arrival().estimated_time + kMaxPromptWriteAge;
+  const TimePoint max_time = proposer.requester->get_arrival().get_min_time() + kMaxPromptWriteAge;
   if (connection.get_runtime().get_time() <= max_time) co_return Status{};
   const Result<std::vector<PartVersion>> parts = co_await read_part_versions(
       proposer.context, make_upload_key(proposer.record.key, upload_id), {});

@@ -26,6 +26,11 @@ bool ArrivalOrder::has_ticket() const {
   return key_ && has_queue(*key_) && (requester_ != nullptr || entry_.has_own_tag);
 }
 
+TimePoint ArrivalOrder::get_min_arrival_time() const {
+  return requester_ != nullptr ? arrival_time_ - requester_->get_arrival().max_read_delay
+                               : arrival_time_;
+}
+
 // An owner lets other writes pass only after kRunningWriteTimeout.
 bool ArrivalOrder::is_summary_recent() const {
   return connection_.get_runtime().get_time() - summary_.get_start_time() <= kMaxPromptWriteAge;
@@ -50,7 +55,7 @@ void ArrivalOrder::prepare_stage(const GroupRoute& route, const TagProposal& pro
   if (entry_.has_own_tag) stage.proposal = TagProposal{ticket.epoch, ticket.counter};
   if (!has_ticket()) return;
   stage.queue_entry = make_query().queue_entry;
-  summary_.begin_round(arrival_time_, route.changed_epoch);
+  summary_.begin_round(get_min_arrival_time(), route.changed_epoch);
 }
 
 void ArrivalOrder::add_stage_response(SlotIndex slot, const PutWriteResponse& response) {
@@ -150,7 +155,7 @@ Task<Status> ArrivalOrder::run_query() {
   const Duration arrival_error =
       requester_ != nullptr ? requester_->get_arrival().max_time - arrival_time_ : Duration();
   const auto attempt = [&](const GroupRoute& route) {
-    summary_.begin_round(arrival_time_, route.changed_epoch);
+    summary_.begin_round(get_min_arrival_time(), route.changed_epoch);
     const auto send = [this, &route](HolderIndex slot) {
       return connection_.get_rpc_client().prepare_call(
           route.holders[slot].address, GetTagRequest{route.make_header(slot), *key_, make_query()},

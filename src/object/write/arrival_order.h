@@ -58,6 +58,7 @@ class ArrivalOrder {
  private:
   bool has_ticket() const;
   bool is_queued() const { return requester_ != nullptr && has_ticket(); }
+  TimePoint get_min_arrival_time() const;
   bool is_summary_recent() const;
   bool has_turn() const;
   HistoryQuery make_query() const;

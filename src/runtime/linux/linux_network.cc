@@ -115,6 +115,7 @@ class TcpStream final : public Stream {
     return receive_bytes(destination, deadline);
   }
   Buffer read_available_bytes() override {
+    notify_read_observer();
     const std::span<char> space = context_.receive_buffer.get_free_space();
     const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
     return size > 0 ? context_.receive_buffer.take_bytes(size) : Buffer();
@@ -154,6 +155,17 @@ class TcpStream final : public Stream {
   int count_retransmission_timeouts() const override { return get_tcp_info().tcpi_retransmits; }
   Duration get_min_round_trip_time() const override { return get_tcp_info().tcpi_min_rtt * 1us; }
   Duration get_input_age() const override { return get_tcp_info().tcpi_last_data_recv * 1ms; }
+  bool has_unread_input() const override {
+    char byte = 0;
+    return recv(socket_.get(), &byte, 1, MSG_PEEK) > 0;
+  }
+  void set_read_observer(ReadObserver& observer) override {
+    read_observer_ = &observer;
+    // The handshake has started this timer of the kernel.
+    const Duration connection_age = get_tcp_info().tcpi_last_data_sent * 1ms;
+    socket_.min_input_time =
+        std::max(socket_.min_input_time, context_.runtime.get_time() - connection_age);
+  }
   Duration get_hang_up_age() const override {
     // A delayed acknowledgement would add to get_hang_up_delay().
     const int is_enabled = 1;
@@ -179,6 +191,10 @@ class TcpStream final : public Stream {
     return info;
   }
 
+  void notify_read_observer() {
+    if (read_observer_ != nullptr) read_observer_->observe_read(socket_.min_input_time);
+  }
+
   // Uses the thread's receive buffer if `destination` is empty.
   Task<Result<Buffer>> receive_bytes(Buffer destination, TimePoint deadline) {
     // A fast sender must not starve the other streams and the timers.
@@ -192,6 +208,7 @@ class TcpStream final : public Stream {
         co_await socket_.input.became_ready.wait_until(context_.runtime, deadline);
       }
       if (!socket_.input.is_ready) co_return make_timeout_error("read from", remote_address_);
+      notify_read_observer();
       const std::span<char> space =
           destination.empty() ? context_.receive_buffer.get_free_space()
                               : std::span(destination.get_mutable_data(), destination.size());
@@ -248,6 +265,7 @@ class TcpStream final : public Stream {
   PolledDescriptor socket_;
   Address remote_address_;
   std::shared_ptr<const void> charge_;
+  ReadObserver* read_observer_ = nullptr;
   std::size_t uninterrupted_read_size_ = 0;  // Since the event loop last ran.
 };
 

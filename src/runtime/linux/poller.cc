@@ -11,6 +11,9 @@
 namespace dodeca {
 namespace {
 
+// A poll that exceeds its timeout by this much may have been paused after its system call.
+constexpr Duration kMaxWakeUpDelay = 10ms;
+
 void mark_ready(PolledDescriptor::Readiness& readiness) {
   readiness.is_ready = true;
   readiness.became_ready.notify_all();
@@ -45,6 +48,7 @@ void Poller::wait_for_urgent_input(Duration timeout) {
 
 void Poller::poll_events(Duration timeout) {
   std::array<epoll_event, 1024> events;
+  const TimePoint start_time = std::chrono::steady_clock::now();
   const int event_count =
       epoll_wait(epoll_.get(), events.data(), events.size(), convert_timeout(timeout));
   if (event_count < 0) {
@@ -54,10 +58,15 @@ void Poller::poll_events(Duration timeout) {
   }
   for (const epoll_event& event : std::span(events).first(event_count)) {
     auto& descriptor = *static_cast<PolledDescriptor*>(event.data.ptr);
+    if (std::exchange(descriptor.has_had_event_, true) && !descriptor.input.is_ready)
+      descriptor.min_input_time = last_poll_time_;
     if (event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) descriptor.has_hung_up = true;
     if (event.events & EPOLLIN || descriptor.has_hung_up) mark_ready(descriptor.input);
     if (event.events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) mark_ready(descriptor.output);
   }
+  if (event_count == std::ssize(events)) return;
+  const TimePoint now = std::chrono::steady_clock::now();
+  last_poll_time_ = now - start_time - kMaxWakeUpDelay > timeout ? start_time : now;
 }
 
 PolledDescriptor::PolledDescriptor(Poller& poller, FileDescriptor descriptor)

@@ -24,6 +24,7 @@ class Poller {
   friend class PolledDescriptor;
   FileDescriptor epoll_;
   FileDescriptor urgent_epoll_;
+  TimePoint last_poll_time_ = TimePoint::min();  // All earlier events have been reported.
 };
 
 // A non-blocking descriptor that is registered once, edge-triggered. Its user clears a readiness
@@ -45,10 +46,14 @@ class PolledDescriptor {
   Readiness output;
   // The peer has closed its output or the connection has failed. No further event will say so.
   bool has_hung_up = false;
+  // No unread input arrived earlier. It advances only while input.is_ready is false.
+  TimePoint min_input_time = TimePoint::min();
 
  private:
+  friend class Poller;
   Poller& poller_;
   FileDescriptor descriptor_;
+  bool has_had_event_ = false;  // The first event also covers the time before the registration.
 };
 
 }  // namespace dodeca

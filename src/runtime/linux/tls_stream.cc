@@ -171,6 +171,13 @@ class TlsStream final : public Stream {
     return transport_->count_retransmission_timeouts();
   }
   Duration get_input_age() const override { return transport_->get_input_age(); }
+  bool has_unread_input() const override {
+    return !unread_plaintext_.empty() || !state_.input.empty() ||
+           SSL_has_pending(ssl_.get()) == 1 || transport_->has_unread_input();
+  }
+  void set_read_observer(ReadObserver& observer) override {
+    transport_->set_read_observer(observer);
+  }
   Duration get_hang_up_age() const override { return transport_->get_hang_up_age(); }
   bool detect_hang_up() override {
     if (transport_->detect_hang_up()) return true;

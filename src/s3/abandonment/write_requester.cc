@@ -72,6 +72,11 @@ Task<Status> WriteRequester::finish_request() {
   const TimePoint now = runtime_.get_time();
   arrival_ = {now - std::max(age - kInputAgeResolution, Duration()),
               now - std::max(age - kMaxInputAgeError, Duration())};
+  // Such a client would not repeat a write that is refused only because its order is uncertain.
+  if (const Duration delay = exchange_.get_max_read_delay();
+      delay > 0s && !find_client_profile(request_).closes_after_request) {
+    arrival_->max_read_delay = delay;
+  }
   DODECA_CO_RETURN_IF_ERROR(check_connection());
   if (co_await exchange_.wait_for_hang_up(get_header_age(),
                                           upload_key_ ? kMinUploadCloseDelay : Duration())) {
@@ -86,7 +91,7 @@ Task<Status> WriteRequester::finish_request() {
 Status WriteRequester::check_bucket_precedes_request() {
   if (!writes_keys_ || !bucket_ || !arrival_) return {};
   const RecreationTracker& tracker = backend_.update_recreation_tracker(runtime_.get_time());
-  if (tracker.get_max_deletion_time(*bucket_) <= arrival_->estimated_time + kMaxPromptWriteAge)
+  if (tracker.get_max_deletion_time(*bucket_) <= arrival_->get_min_time() + kMaxPromptWriteAge)
     return {};
   return make_error(ErrorCode::kSuperseded,
                     "the request was delayed, and its bucket may have been replaced meanwhile");

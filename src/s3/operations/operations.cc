@@ -19,7 +19,7 @@ S3Status OperationContext::check_client_waits() const {
 Task<Status> OperationContext::wait_for_leader() const {
   DODECA_CO_RETURN_IF_ERROR(co_await backend.refresh_map());
   DODECA_CO_RETURN_IF_ERROR(co_await requester.check_cancellation());
-  const Duration age = runtime.get_time() - requester.get_arrival().estimated_time;
+  const Duration age = runtime.get_time() - requester.get_arrival().get_min_time();
   if (age <= kMaxBucketWriteAge) co_return {};
   co_return make_error(ErrorCode::kSuperseded,
                        "the request was delayed for age_ms={}, and a later one may have changed "
