@@ -23,6 +23,8 @@ constexpr Duration kMaxQueueingDelay = 3ms;
 constexpr std::uint64_t kMaxSharedJournalBytes = 16 << 10;
 // A disk whose best commit takes longer seeks, so each further request costs more than any copy.
 constexpr Duration kMaxFlashLatency = 2ms;
+// The idle time per unit of a commit's latency above kMaxFlashLatency.
+constexpr int kIdleFactor = 2;
 
 }  // namespace
 
@@ -50,12 +52,19 @@ Duration CommitPacer::get_interval() const {
                                               std::clamp(average_record_count_ - 1, 0.0, 1.0));
 }
 
+Duration CommitPacer::get_idle_time(Duration latency, bool polls_periodically) const {
+  if (!is_flash() || !(polls_periodically || is_congested())) return {};
+  return std::clamp(kIdleFactor * (latency - kMaxFlashLatency), Duration(), kMaxInterval);
+}
+
 bool CommitPacer::prefers_journal(std::uint64_t size, bool is_backlog,
                                   bool polls_periodically) const {
   if (size <= kMaxSharedJournalBytes) return true;
   // Between periodic polls, the longer latency of a sync delays no later batch.
-  if (polls_periodically && best_latency_ <= kMaxFlashLatency) return false;
-  return is_backlog || get_interval() < kMaxInterval / 2;
+  if (polls_periodically && is_flash()) return false;
+  return is_backlog || !is_congested();
 }
+
+bool CommitPacer::is_flash() const { return best_latency_ <= kMaxFlashLatency; }
 
 }  // namespace dodeca::store

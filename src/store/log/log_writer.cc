@@ -101,7 +101,7 @@ void LogWriter::admit_bulk_records(std::uint64_t max_bytes) {
 
 bool LogWriter::has_large_batch() const {
   const auto [client_bytes, background_bytes] = queued_bytes_;
-  return awaited_client_record_count_ >= kUnpacedRecordCount ||
+  return (awaited_client_record_count_ >= kUnpacedRecordCount && !paces_backlog_) ||
          background_bytes >= kSharedBulkBytes ||
          client_bytes >= (awaited_record_count_ > 0 ? kUnpacedBytes : kStreamedBatchBytes);
 }
@@ -189,19 +189,25 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
     awaited_count += is_awaited(queued.options);
   }
   const bool takes_all_records = record_count == queue_.size() && bulk_queue_.empty();
-  const bool should_journal = pacer_.prefers_journal(
-      offset - appender_.get_size(), awaited_client_record_count_ >= kUnpacedRecordCount,
-      runtime_.get_poll_schedule().is_periodic());
+  const std::uint64_t size = offset - appender_.get_size();
+  const bool should_journal =
+      pacer_.prefers_journal(size, awaited_client_record_count_ >= kUnpacedRecordCount,
+                             runtime_.get_poll_schedule().is_periodic());
   const TimePoint start_time = runtime_.get_time();
   const Result<bool> is_journaled =
       co_await appender_.append_batch(std::move(bytes), should_journal);
   DODECA_CO_RETURN_IF_ERROR(is_journaled);
-  if (*is_journaled) pacer_.record_batch(runtime_.get_time() - start_time, awaited_count);
+  const Duration latency = runtime_.get_time() - start_time;
+  if (*is_journaled) pacer_.record_batch(latency, awaited_count);
+  const PollSchedule schedule = runtime_.get_poll_schedule();
+  const Duration idle_time = takes_all_records && size < kUnpacedBytes
+                                 ? pacer_.get_idle_time(latency, schedule.is_periodic())
+                                 : Duration();
+  const Duration interval =
+      std::max(pacer_.get_interval(), idle_time > Duration() ? latency + idle_time : Duration());
+  paces_backlog_ = idle_time > Duration() && schedule.is_periodic();
   // A batch that began between two polls would make a write wait for both.
-  paced_time_ =
-      takes_all_records
-          ? runtime_.get_poll_schedule().round_to_poll_time(start_time + pacer_.get_interval())
-          : start_time;
+  paced_time_ = takes_all_records ? schedule.round_to_poll_time(start_time + interval) : start_time;
   co_return Status();
 }
 

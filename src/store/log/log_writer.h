@@ -105,8 +105,9 @@ class LogWriter {
   std::size_t awaited_client_record_count_ = 0;
   TimePoint deferral_end_time_ = kNoDeadline;  // The earliest one of the other records.
   TimePoint last_client_time_;
-  TimePoint paced_time_;      // The earliest start of the next small batch.
-  TimePoint scheduled_time_;  // When the waiting commit loop resumes by itself.
+  TimePoint paced_time_;        // The earliest start of the next small batch.
+  bool paces_backlog_ = false;  // Even a batch of many records waits for `paced_time_`.
+  TimePoint scheduled_time_;    // When the waiting commit loop resumes by itself.
   Notifier batch_due_;
   std::uint64_t completed_record_count_ = 0;
   TimePoint last_completion_time_;

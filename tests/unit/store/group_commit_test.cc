@@ -53,6 +53,17 @@ TEST(CommitPacerTest, MediumBatchBetweenPeriodicPollsSyncsItsSegmentUnlessTheDis
   EXPECT_TRUE(pacer.prefers_journal(8 << 10, false, true));
 }
 
+TEST(CommitPacerTest, SlowCommitIsFollowedByIdleTimeOnlyOnSharedFlash) {
+  CommitPacer pacer;
+  pacer.record_batch(8ms, 4);
+  EXPECT_EQ(pacer.get_idle_time(14ms, true), 0ms);
+  for (int count = 0; count < 40; ++count) pacer.record_batch(300us, 4);
+  EXPECT_EQ(pacer.get_idle_time(14ms, false), 0ms);
+  EXPECT_EQ(pacer.get_idle_time(1ms, true), 0ms);
+  EXPECT_EQ(pacer.get_idle_time(5ms, true), 6ms);
+  EXPECT_EQ(pacer.get_idle_time(1s, true), CommitPacer::kMaxInterval);
+}
+
 class GroupCommitTest : public StoreTest {
  protected:
   GroupCommitTest() {
@@ -198,6 +209,17 @@ TEST_F(GroupCommitTest, SlowSyncsLeadToFewerBatches) {
   }
   // Without an interval there would be a batch every 4.5 ms.
   EXPECT_LT(disk.get_counters().sync_count - sync_count, 1s / 9ms);
+}
+
+TEST_F(GroupCommitTest, CongestedFlashIsIdleForHalfOfTheTime) {
+  disk.get_options().latency = {.minimum = 5ms, .maximum = 5ms};  // A batch takes 15 ms.
+  const std::uint64_t sync_count = disk.get_counters().sync_count;
+  for (int count = 0; count < 250; ++count) {
+    start_write(WriteOptions{});
+    simulator.run_for(4ms);
+    if (count >= 12) ASSERT_TRUE(results_[count - 12]) << count;
+  }
+  EXPECT_LT(disk.get_counters().sync_count - sync_count, 1s / 25ms);
 }
 
 TEST_F(GroupCommitTest, CongestedDiskGetsNoSecondCopyOfAMediumBatch) {
