@@ -1,7 +1,6 @@
 """The space, reads and bandwidth that re-encodings, moves and repairs take."""
 
 import contextlib
-import time
 
 from harness.cluster import wait_until
 from support.firewall import Firewall
@@ -42,7 +41,6 @@ def test_reencoding_leaves_space_for_clients(start_cluster: ClusterFactory) -> N
     check_known_bug(not is_refused, "a PUT of 64 KiB got 507 during the re-encoding")
 
 
-@expect_known_bug("H103", is_deterministic=False)
 def test_catch_up_stores_most_of_what_its_link_carries(
     start_cluster: ClusterFactory, firewall: Firewall
 ) -> None:
@@ -55,12 +53,13 @@ def test_catch_up_stores_most_of_what_its_link_carries(
     objects.put_objects("missed", [object_size] * object_count)
     limit_incoming_rate(cluster.get_process(NODE)["host"], MIB, queue_duration_s=0.005)
     cluster.control_processes("start", NODE)
-    time.sleep(20)  # The link needs 12 s for the missed pieces.
-    link_bytes, stored_bytes = read_queue_counters()["bytes"], cluster.get_traffic("catch_up_bytes")
-    cluster.control_processes("kill")
-    check_known_bug(
-        link_bytes < max(missed_bytes, 2 * stored_bytes), f"{link_bytes=} for {stored_bytes=}"
+    # The link needs 12 s for the missed pieces.
+    wait_until(
+        lambda: cluster.get_traffic("catch_up_bytes") >= missed_bytes
+        or read_queue_counters()["bytes"] >= 4 * missed_bytes,
+        "the catch-up has ended or has collapsed", 120, 0.5,
     )
+    assert read_queue_counters()["bytes"] < 2 * missed_bytes
 
 
 @expect_known_bug("H104", is_deterministic=False)

@@ -4,7 +4,7 @@
 
 #include "codec/layout.h"
 #include "common/rare_path.h"
-#include "node/reconciliation/reply_queue.h"
+#include "node/repair/repair_calls.h"
 #include "node/services/piece_source.h"
 #include "node/services/request_validation.h"
 #include "protocol/reconciliation_protocol.h"
@@ -12,11 +12,9 @@
 namespace dodeca {
 namespace {
 
-// Longer than a client's hedge delay: nobody waits for most repairs, and a hedge adds load.
+// Longer than a client's hedge delay: nobody waits for most repairs, and a hedge adds load. It
+// grows with the latency of the other calls.
 constexpr Duration kHedgeDelay = 200ms;
-// A long batch normally waits longer than that for each disk. So it hedges only if a source is
-// silent, or takes this long, as it does with a stalled disk.
-constexpr Duration kLongBatchHedgeDelay = 2s;
 
 using RangeIndexes = std::vector<std::size_t>;
 
@@ -70,11 +68,14 @@ SlotSet get_present_slots(const RowBlocks& row) {
 // Asks holders in order of preference, and no more of them than could be needed.
 class BlockRecovery {
  public:
-  BlockRecovery(ClusterConnection& connection, const BlockBatch& batch, TimePoint deadline)
+  BlockRecovery(ClusterConnection& connection, const BlockBatch& batch,
+                const RepairWindow::Reservation& reservation, TimePoint deadline)
       : connection_(connection),
         batch_(batch),
+        window_(reservation.get_window()),
         deadline_(deadline),
-        route_(make_route(*connection.get_map(), batch.shard.group)) {
+        route_(make_route(*connection.get_map(), batch.shard.group)),
+        replies_(reservation, batch_bytes_) {
     for (const BlockRange& range : batch.ranges) rows_.emplace_back(range.row_count);
     add_holder(batch.shard.slot, route_.holders[kSlotCount + batch.shard.slot], false);
     for (const SlotIndex slot : list_source_slots(batch)) {
@@ -108,9 +109,10 @@ class BlockRecovery {
   }
 
  private:
-  enum class Rank { kSameSlot, kAvailable, kResponsive, kUnresponsive };
+  enum class Rank { kSameSlot, kAvailable, kSlow, kResponsive, kUnresponsive };
   struct Source {
     SlotIndex slot = 0;
+    NodeId node{};
     Address address;
     Rank rank = Rank::kAvailable;
     bool is_counted_as_down = false;
@@ -131,11 +133,11 @@ class BlockRecovery {
       if (replies_.get_pending_count() == 0) co_await runtime.sleep_until(retry_time);
       const TimePoint hedge_time =
           asked_count_ < holders_.size()
-              ? runtime.get_time() + (is_long_ ? kSilenceCheckInterval : kHedgeDelay)
+              ? runtime.get_time() + (is_long_ ? kSilenceCheckInterval : get_short_hedge_delay())
               : kNoDeadline;
-      auto reply = co_await replies_.receive_reply(runtime, std::min(hedge_time, retry_time));
+      auto reply = co_await replies_.receive_reply(std::min(hedge_time, retry_time));
       if (!reply) {
-        if (!is_long_ || has_stalled_call()) ask_holders(holders_.size());
+        if (can_hedge_help() && (!is_long_ || has_stalled_call())) ask_holders(holders_.size());
         if (runtime.get_time() >= deadline_) busy_indexes.clear();
         for (const std::size_t index : std::exchange(busy_indexes, {})) send_request(index);
         retry_time = kNoDeadline;
@@ -161,12 +163,25 @@ class BlockRecovery {
                          to_integer(route_.group));
   }
 
+  Duration get_short_hedge_delay() const {
+    if (batch_.work_class == WorkClass::kUrgent) return kHedgeDelay;
+    return std::max(kHedgeDelay, replies_.get_expected_latency());
+  }
+
+  // If more calls are late than the spare holders can replace, this node's own link is slow.
+  bool can_hedge_help() const {
+    return batch_.work_class == WorkClass::kUrgent ||
+           std::cmp_less_equal(replies_.get_pending_count(), holders_.size() - asked_count_);
+  }
+
   bool has_stalled_call() const {
+    const Duration latency = replies_.get_expected_latency();
     const TimePoint now = connection_.get_runtime().get_time();
     const bool is_stalled = std::ranges::any_of(holders_, [&](const Source& holder) {
       return holder.call_time &&
-             (now - *holder.call_time >= kLongBatchHedgeDelay ||
-              connection_.get_rpc_client().get_unresponsive_duration(holder.address) > kMaxSilence);
+             (now - *holder.call_time >= std::max(kLongBatchHedgeDelay, 2 * latency) ||
+              connection_.get_rpc_client().get_unresponsive_duration(holder.address) >
+                  std::max(kMaxSilence, latency));
     });
     if (is_stalled) count_rare_path("a long batch replaces a stalled source");
     return is_stalled;
@@ -175,6 +190,7 @@ class BlockRecovery {
   void add_holder(SlotIndex slot, const Holder& peer, bool is_available) {
     if (peer.node == kNoNode || peer.is_declared_lost) return;
     Rank rank = is_available ? Rank::kAvailable : Rank::kResponsive;
+    if (is_available && window_.is_slow(peer.node)) rank = Rank::kSlow;
     if (slot == batch_.shard.slot) rank = Rank::kSameSlot;
     if (!peer.is_up || connection_.get_rpc_client().get_unresponsive_duration(peer.address) >
                            (is_long_ ? kMaxSilence : kHedgeDelay)) {
@@ -185,7 +201,7 @@ class BlockRecovery {
         !peer.is_up && (slot != batch_.shard.slot || peer.is_out ||
                         connection_.get_map()->get_slot(batch_.shard).is_rebuild);
     holders_.insert(std::ranges::upper_bound(holders_, rank, {}, &Source::rank),
-                    {slot, peer.address, rank, is_counted_as_down, peer.is_out});
+                    {slot, peer.node, peer.address, rank, is_counted_as_down, peer.is_out});
     ++unanswered_counts_[slot];
     down_counts_[slot] += is_counted_as_down;
     out_counts_[slot] += peer.is_out;
@@ -204,6 +220,8 @@ class BlockRecovery {
           holder.requested_ranges.push_back(index);
         }
       }
+      if (replies_.get_pending_count() + answered_count_ >= kDataSlotCount)
+        hedge_reservations_.push_back(window_.charge_bytes(batch_bytes_));
       send_request(asked_count_);
     }
   }
@@ -211,13 +229,14 @@ class BlockRecovery {
   void send_request(std::size_t holder_index) {
     Source& holder = holders_[holder_index];
     holder.call_time = connection_.get_runtime().get_time();
-    replies_.add_call(holder_index,
+    replies_.add_call(holder_index, holder.node,
                       request_ranges(connection_, holder.address, route_.make_header(holder.slot),
                                      batch_, holder.requested_ranges));
   }
 
   void store_response(const Source& holder, Result<GetPiecesResponse>& response) {
     if (!validate_response(batch_, holder.requested_ranges, holder.slot, response)) return;
+    ++answered_count_;
     --unanswered_counts_[holder.slot];
     down_counts_[holder.slot] -= holder.is_counted_as_down;
     out_counts_[holder.slot] -= holder.is_out;
@@ -319,17 +338,21 @@ class BlockRecovery {
 
   ClusterConnection& connection_;
   const BlockBatch& batch_;
+  RepairWindow& window_;
   const TimePoint deadline_;
+  const std::uint64_t batch_bytes_ = batch_.count_bytes();
   const bool is_long_ = is_long_batch(batch_);
   GroupRoute route_;
   std::vector<Source> holders_;
   std::size_t asked_count_ = 0;
+  int answered_count_ = 0;
   bool is_collection_finished_ = false;
   std::array<int, kSlotCount> unanswered_counts_{};
   std::array<int, kSlotCount> down_counts_{};  // Among the unanswered holders.
   std::array<int, kSlotCount> out_counts_{};   // Likewise.
   std::vector<std::vector<RowBlocks>> rows_;   // By range.
-  ReplyQueue<std::size_t, Result<GetPiecesResponse>> replies_;
+  std::vector<RepairWindow::Reservation> hedge_reservations_;
+  RepairCalls replies_;
 };
 
 }  // namespace
@@ -352,18 +375,21 @@ BatchBlocks take_verified_blocks(const BlockBatch& batch, Result<GetPiecesRespon
                      std::make_move_iterator(response->blocks.end()));
 }
 
-Task<BatchBlocks> copy_blocks_from_owner(ClusterConnection& connection, const BlockBatch& batch) {
+Task<BatchBlocks> copy_blocks_from_owner(ClusterConnection& connection, const BlockBatch& batch,
+                                         const RepairWindow::Reservation& reservation) {
   const SlotIndex slot = batch.shard.slot;
   const GroupRoute route = make_route(*connection.get_map(), batch.shard.group);
-  Result<GetPiecesResponse> response =
-      co_await request_ranges(connection, route.holders[slot].address, route.make_header(slot),
-                              batch, list_all_ranges(batch));
-  co_return take_verified_blocks(batch, std::move(response));
+  const Holder& owner = route.holders[slot];
+  RepairCalls calls(reservation, batch.count_bytes());
+  calls.add_call(slot, owner.node,
+                 request_ranges(connection, owner.address, route.make_header(slot), batch,
+                                list_all_ranges(batch)));
+  co_return take_verified_blocks(batch, (co_await calls.receive_reply())->second);
 }
 
 Task<BatchBlocks> recover_blocks(ClusterConnection& connection, const BlockBatch& batch,
-                                 TimePoint deadline) {
-  BlockRecovery recovery(connection, batch, deadline);
+                                 const RepairWindow::Reservation& reservation, TimePoint deadline) {
+  BlockRecovery recovery(connection, batch, reservation, deadline);
   co_return co_await recovery.recover_batch();
 }
 

@@ -124,19 +124,21 @@ Task<> BlockTransfer::start_batch() {
   batch.blocks.shard = shard_;
   batch.blocks.skips_renewal = kind_ == TransferKind::kSupersededBlobs;
   Result<RepairCause> cause = context_.find_cause(shard_);
-  Semaphore::Permit permit;
-  if (cause && !is_urgent) {
+  RepairWindow::Reservation reservation;
+  if (is_urgent) {
+    reservation = context_.budget.charge_urgent_batch(batch.blocks);
+  } else if (cause) {
     const bool is_barrier_owner =
         is_awaited_by_barrier(*context_.connection.get_map(), shard_, *cause);
     batch.blocks.work_class =
         *cause == RepairCause::kMoveCopy ? WorkClass::kMove : WorkClass::kRepair;
-    Result<Semaphore::Permit> result =
+    Result<RepairWindow::Reservation> result =
         co_await context_.budget.acquire_batch(*cause, batch.blocks, deadline_);
     if (!result) {
       for (TransferItem* item : batch.items) item->status = Failure(result.error());
       co_return;
     }
-    permit = std::move(*result);
+    reservation = std::move(*result);
     co_await context_.runtime.get_scheduler().wait_for_turn(
         is_barrier_owner ? WorkClass::kUrgent : batch.blocks.work_class,
         WorkScheduler::compute_cost(batch.items.size(), batch.byte_count));
@@ -150,16 +152,16 @@ Task<> BlockTransfer::start_batch() {
   // In a rebuild, the lost disk may have been one of the 10.
   batch.blocks.requires_write_quorum = !is_urgent && *cause != RepairCause::kRebuild &&
                                        context_.budget.detect_space_shortage(store_.get_usage());
-  fetches_.spawn(fetch_batch(std::move(batch), *cause, std::move(permit)));
-  // No permit bounds the memory of an urgent repair.
+  fetches_.spawn(fetch_batch(std::move(batch), *cause, std::move(reservation)));
+  // No window bounds the memory of an urgent repair.
   if (is_urgent) co_await fetches_.join_all();
 }
 
 Task<> BlockTransfer::fetch_batch(PendingBatch batch, RepairCause cause,
-                                  Semaphore::Permit /*permit*/) {
-  BatchBlocks blocks =
-      co_await (cause == RepairCause::kMoveCopy ? copy_batch(batch.blocks)
-                                                : decode_batch(context_, batch.blocks));
+                                  RepairWindow::Reservation reservation) {
+  BatchBlocks blocks = co_await (cause == RepairCause::kMoveCopy
+                                     ? copy_batch(batch.blocks, reservation)
+                                     : decode_batch(context_, batch.blocks, reservation));
   TaskScope writes;
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     writes.spawn(store_range(batch.blocks.ranges[index], std::move(blocks[index]), cause,
@@ -168,9 +170,10 @@ Task<> BlockTransfer::fetch_batch(PendingBatch batch, RepairCause cause,
   co_await writes.join_all();
 }
 
-Task<BatchBlocks> BlockTransfer::copy_batch(const BlockBatch& batch) {
+Task<BatchBlocks> BlockTransfer::copy_batch(const BlockBatch& batch,
+                                            const RepairWindow::Reservation& reservation) {
   while (true) {
-    BatchBlocks blocks = co_await copy_blocks_from_owner(context_.connection, batch);
+    BatchBlocks blocks = co_await copy_blocks_from_owner(context_.connection, batch, reservation);
     if (!has_error_code(blocks.front(), ErrorCode::kOverloaded)) co_return blocks;
     co_await context_.runtime.sleep_for(kOverloadRetryDelay);
     if (context_.find_cause(shard_) != RepairCause::kMoveCopy) co_return blocks;

@@ -9,7 +9,7 @@ namespace dodeca {
 
 enum class TransferKind {
   kStoredWrites,
-  kAwaitedWrite,  // A client waits for it, so it ignores the budget.
+  kAwaitedWrite,  // A client waits for it, so it does not wait for the budget.
   kUnfinishedUploads,
   kSupersededBlobs,  // Its reads renew no retention, and it skips the rows that are retained here.
 };
@@ -58,8 +58,9 @@ class BlockTransfer {
   bool is_batch_full() const;
   RowIndex get_max_batch_row_count() const;
   Task<> start_batch();
-  Task<> fetch_batch(PendingBatch batch, RepairCause cause, Semaphore::Permit permit);
-  Task<BatchBlocks> copy_batch(const BlockBatch& batch);
+  Task<> fetch_batch(PendingBatch batch, RepairCause cause, RepairWindow::Reservation reservation);
+  Task<BatchBlocks> copy_batch(const BlockBatch& batch,
+                               const RepairWindow::Reservation& reservation);
   Task<> store_range(BlockRange range, Result<std::vector<Block>> blocks, RepairCause cause,
                      TransferItem& item);
   void record_stored_bytes(RepairCause cause, bool is_damaged, std::uint64_t byte_count);

@@ -19,7 +19,8 @@ class PieceDecoder {
 
 // Has the result of recover_blocks. A rebuild or a long batch is first offered to a decoder in
 // another rack. Only the complete, verified ranges of its response count, and this node decodes
-// the rest.
-Task<BatchBlocks> decode_batch(RepairContext& context, const BlockBatch& batch);
+// the rest, unless the decoders have timed out or are overloaded.
+Task<BatchBlocks> decode_batch(RepairContext& context, const BlockBatch& batch,
+                               RepairWindow::Reservation& reservation);
 
 }  // namespace dodeca

@@ -31,10 +31,10 @@ RepairBudget::RepairBudget(Runtime& runtime)
       rebuild_limiter_(runtime),
       concurrent_pages_{Semaphore(kConcurrentPageCount), Semaphore(kConcurrentPageCount),
                         Semaphore(kConcurrentPageCount), Semaphore(kConcurrentPageCount)},
-      buffered_bytes_(kMaxBufferedBytes),
-      buffered_copy_bytes_(kMaxCopyBytes),
-      long_batch_bytes_(kMaxLongBatchBytes),
-      decoding_bytes_(kMaxDecodingBytes),
+      short_batch_window_(runtime, late_peers_, kMaxBufferedBytes),
+      copy_window_(runtime, late_peers_, kMaxCopyBytes),
+      long_batch_window_(runtime, late_peers_, kMaxLongBatchBytes),
+      decoding_window_(runtime, late_peers_, kMaxDecodingBytes),
       queued_write_bytes_(kMaxQueuedWriteBytes) {}
 
 void RepairBudget::set_rates(const HeartbeatResponse& response) {
@@ -52,9 +52,9 @@ Semaphore& RepairBudget::get_page_semaphore(RepairCause cause, bool is_awaited_b
                                : concurrent_pages_.at(to_integer(cause));
 }
 
-Task<Result<Semaphore::Permit>> RepairBudget::acquire_batch(RepairCause cause,
-                                                            const BlockBatch& batch,
-                                                            TimePoint deadline) {
+Task<Result<RepairWindow::Reservation>> RepairBudget::acquire_batch(RepairCause cause,
+                                                                    const BlockBatch& batch,
+                                                                    TimePoint deadline) {
   const std::uint64_t byte_count = batch.count_bytes();
   if (RateLimiter* limiter = find_limiter(cause);
       limiter != nullptr && !co_await limiter->acquire_bytes_before(byte_count, deadline)) {
@@ -66,14 +66,15 @@ Task<Result<Semaphore::Permit>> RepairBudget::acquire_batch(RepairCause cause,
   const std::uint64_t cost = byte_count + batch.ranges.size() * (cause == RepairCause::kCatchUp
                                                                      ? kCatchUpRangeOverheadBytes
                                                                      : kRangeOverheadBytes);
-  if (cause == RepairCause::kMoveCopy) co_return co_await buffered_copy_bytes_.acquire(cost);
-  co_return co_await (is_long_batch(batch) ? long_batch_bytes_.acquire(cost)
-                                           : buffered_bytes_.acquire(cost * kDataSlotCount));
+  if (cause == RepairCause::kMoveCopy) co_return co_await copy_window_.acquire_bytes(cost);
+  co_return co_await (is_long_batch(batch)
+                          ? long_batch_window_.acquire_bytes(cost)
+                          : short_batch_window_.acquire_bytes(cost * kDataSlotCount));
 }
 
-Task<Semaphore::Permit> RepairBudget::acquire_decoding(const BlockBatch& batch) {
-  return decoding_bytes_.acquire((batch.count_bytes() + batch.ranges.size() * kRangeOverheadBytes) *
-                                 kDataSlotCount);
+Task<RepairWindow::Reservation> RepairBudget::acquire_decoding(const BlockBatch& batch) {
+  return decoding_window_.acquire_bytes(
+      (batch.count_bytes() + batch.ranges.size() * kRangeOverheadBytes) * kDataSlotCount);
 }
 
 bool RepairBudget::detect_space_shortage(const StoreUsage& usage) {

@@ -18,12 +18,16 @@ class RepairBudget {
   std::uint64_t get_max_batch_bytes(RepairCause cause);
   // Returns the limit of the pages of incomplete writes that are repaired at once.
   Semaphore& get_page_semaphore(RepairCause cause, bool is_awaited_by_barrier);
-  // Waits for the bandwidth and the memory of a batch. The permit holds the memory. Returns
+  // Waits for the bandwidth and the memory of a batch. Returns
   // kTimeout if the bandwidth is not available before `deadline`.
-  Task<Result<Semaphore::Permit>> acquire_batch(RepairCause cause, const BlockBatch& batch,
-                                                TimePoint deadline);
-  // Waits for the memory of the sources' blocks, which the permit of a long batch omits.
-  Task<Semaphore::Permit> acquire_decoding(const BlockBatch& batch);
+  Task<Result<RepairWindow::Reservation>> acquire_batch(RepairCause cause, const BlockBatch& batch,
+                                                        TimePoint deadline);
+  // A batch that a client waits for does not wait, but delays the others.
+  RepairWindow::Reservation charge_urgent_batch(const BlockBatch& batch) {
+    return short_batch_window_.charge_bytes(batch.count_bytes() * kDataSlotCount);
+  }
+  // Waits for the memory of the sources' blocks, which the reservation of a long batch omits.
+  Task<RepairWindow::Reservation> acquire_decoding(const BlockBatch& batch);
   // Waits until the store's queue of background mutations has room for `byte_count`.
   Task<Semaphore::Permit> acquire_write(std::uint64_t byte_count) {
     return queued_write_bytes_.acquire(byte_count);
@@ -40,11 +44,12 @@ class RepairBudget {
   // Each cause has its own limit, so that a throttled one cannot block the others.
   std::array<Semaphore, 4> concurrent_pages_;
   Semaphore concurrent_barrier_pages_{128};
-  Semaphore buffered_bytes_;
-  Semaphore buffered_copy_bytes_;  // A copy can wait long for its source, and must delay no repair.
+  LateReplyTracker late_peers_;
+  RepairWindow short_batch_window_;
+  RepairWindow copy_window_;  // A copy can wait long for its source, and must delay no repair.
   // Separate from the short batches, which a barrier or a switch may be waiting for.
-  Semaphore long_batch_bytes_;
-  Semaphore decoding_bytes_;
+  RepairWindow long_batch_window_;
+  RepairWindow decoding_window_;
   Semaphore queued_write_bytes_;
   bool has_lacked_space_ = false;
 };

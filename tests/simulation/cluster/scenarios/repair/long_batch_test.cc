@@ -104,10 +104,10 @@ TEST_F(LongBatchTest, FrozenDecodersAndSourcesCostLessThanATimeout) {
   // Every node is silent once, whichever is a decoder. The last three stay frozen.
   for (Machine* node : get_sources()) cluster_.set_paused(*node, true);
   cluster_.simulator.run_for(1s);
-  EXPECT_GT(counts_["a repair gives up on a silent decoder"], 0);
+  EXPECT_GT(counts_["a repair replaces an overdue decoder"], 0);
   for (int slot = 1; slot <= kDataSlotCount; ++slot) cluster_.set_paused(*owners_[slot], false);
   EXPECT_TRUE(wait_for_refill(2s));
-  EXPECT_GT(counts_[kLocalDecoding], 0);
+  EXPECT_EQ(counts_[kLocalDecoding], 0);
 }
 
 TEST_F(LongBatchTest, SourcesWithStalledDisksAreReplaced) {
