@@ -83,6 +83,8 @@ The disk takes 470 MB/s for 180 MB/s of pieces. The log's records are about 220 
 
 ## Open: the slow episodes of the disk
 
+[A later entry](writeback-throttling.md) found a cause in the kernel.
+
 With all of this, 4 of 6 full cycles had two to four windows in which the benchmark's own probe needed 5 to 64 ms for a sync, instead of 2.
 Release 0.1.0 has such episodes too, but two of the changes above may make them more likely, and neither was tested against that:
 
