@@ -103,8 +103,8 @@ struct GetPiecesResponse {
   std::vector<std::vector<Block>> blocks;
 };
 
-// Served by the owner and the previous holder of the slot. It is fenced, so the absence of a block
-// is evidence.
+// Served by the owner and the previous holder of the slot. A response that lacks a block is fenced,
+// so that absence is evidence.
 struct GetPiecesRequest {
   static constexpr MethodId kMethod = MethodId::kGetPieces;
   using Response = GetPiecesResponse;

@@ -62,7 +62,6 @@ def test_catch_up_stores_most_of_what_its_link_carries(
     assert read_queue_counters()["bytes"] < 2 * missed_bytes
 
 
-@expect_known_bug("H104", is_deterministic=False)
 def test_move_reads_a_linked_piece_once(start_cluster: ClusterFactory) -> None:
     object_size = 32 * MIB
     cluster = start_cluster("--monitors=1", "--groups=4", "--racks=13")
@@ -76,4 +75,4 @@ def test_move_reads_a_linked_piece_once(start_cluster: ClusterFactory) -> None:
     cluster.run_command("node", "drain", owner, "--wait", "--timeout=10m")
     read_bytes = count_node_read_bytes(cluster) - initial_bytes
     moved_bytes = object_size // DATA_PIECE_COUNT
-    check_known_bug(read_bytes < 20 * moved_bytes, f"{read_bytes=} for {moved_bytes=}")
+    assert read_bytes < 20 * moved_bytes, f"{read_bytes=} for {moved_bytes=}"

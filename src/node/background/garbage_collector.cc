@@ -8,6 +8,8 @@ namespace dodeca {
 namespace {
 
 constexpr Duration kCollectionWaitTimeout = 1s;
+// For which the removal of deleted buckets waits for the catch-up of this node.
+constexpr Duration kCatchUpTimeout = 10min;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kMapRefreshTimeout = 5s;
 
@@ -149,6 +151,23 @@ Task<> GarbageCollector::collect_shard(ShardState& shard) {
   collection_finished_.notify_all();
 }
 
+// A copy that this node has missed may link the blobs of a deleted bucket, which it would have to
+// decode again after their removal. A full node may need their space for its catch-up.
+Task<> GarbageCollector::wait_for_catch_up() {
+  Runtime& runtime = connection_.get_runtime();
+  const auto is_behind = [this](const auto& entry) {
+    const ShardState& shard = *entry.second;
+    return table_.has_synced_as_owner(shard) &&
+           (shard.is_catch_up_due() ||
+            !connection_.get_map()->get_node(table_.get_node_id()).is_up);
+  };
+  const TimePoint deadline = runtime.get_time() + kCatchUpTimeout;
+  while (runtime.get_time() < deadline && !store_.get_usage().is_full &&
+         std::ranges::any_of(table_.get_states(), is_behind)) {
+    co_await runtime.sleep_for(kRetryDelay);
+  }
+}
+
 Task<> GarbageCollector::drop_deleted_buckets() {
   const Epoch epoch = connection_.get_map()->epoch;
   std::vector<BucketId> buckets;
@@ -161,6 +180,7 @@ Task<> GarbageCollector::drop_deleted_buckets() {
     buckets.insert(buckets.begin(), forgotten_buckets->begin(), forgotten_buckets->end());
   }
   if (!buckets.empty()) {
+    co_await wait_for_catch_up();
     log_info("removing any records of bucket_count={} buckets: deleted at or before epoch={}",
              buckets.size(), epoch);
   }

@@ -38,6 +38,7 @@ class GarbageCollector {
   Task<> collect_shard(ShardState& shard);
   Task<> run_attempt(ShardState& shard, Epoch epoch);
   Task<Status> store_checkpoint(ShardState& shard, Epoch epoch);
+  Task<> wait_for_catch_up();
   Task<> drop_deleted_buckets();
 
   ClusterConnection& connection_;

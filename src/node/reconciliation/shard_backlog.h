@@ -43,6 +43,10 @@ class ShardBacklog {
   void finish_repair();
   bool is_repairing() const { return is_repairing_; }
 
+  // The first write of the last repair whose fetched blocks the disk had no space for.
+  void set_refused_write(WriteId id) { refused_write_ = id; }
+  bool is_refused_write(WriteId id) const { return refused_write_ == id; }
+
   void record_failed_pass(StallReason reason, TimePoint now);
   // Call this when a block is stored, and while the map suspends the passes.
   void clear_failed_passes() { stall_.reset(); }
@@ -70,6 +74,7 @@ class ShardBacklog {
   bool is_repairing_ = false;
   TimePoint piece_deadline_ = kNoDeadline;  // From then on, the missing pieces are overdue.
   std::optional<Stall> stall_;
+  std::optional<WriteId> refused_write_;
 };
 
 }  // namespace dodeca

@@ -1,5 +1,7 @@
 #include "node/repair/copy_verifier.h"
 
+#include <set>
+
 #include "codec/layout.h"
 #include "runtime/work_scheduler.h"
 
@@ -76,6 +78,8 @@ Task<Status> CopyVerifier::verify_unlinked_blobs(ShardId shard, WorkClass work_c
 
 // A staged write is included: its commit does not reach the destination of a move.
 Task<Status> CopyVerifier::verify_linked_blobs(ShardId shard, WorkClass work_class) {
+  // Only those that a record links besides its own, so ordinary objects take no memory.
+  std::set<std::pair<BlobId, std::uint64_t>> listed_blobs;
   for (WriteId first_id;;) {
     const auto writes = co_await store_.run_lookups(
         [&] { return store_.list_writes(shard, first_id, kListPageSize + 1); });
@@ -87,8 +91,10 @@ Task<Status> CopyVerifier::verify_linked_blobs(ShardId shard, WorkClass work_cla
       const auto write = co_await store_.fetch_write(shard, (*writes)[index].id);
       DODECA_CO_RETURN_IF_ERROR(write);
       if (!*write) continue;
-      for (const BlobReference& blob : (*write)->record.blobs)
-        ranges.push_back({blob.id, 0, get_row_count(blob.size)});
+      for (const BlobReference& blob : (*write)->record.blobs) {
+        if (blob.id == (*write)->record.id || listed_blobs.emplace(blob.id, blob.size).second)
+          ranges.push_back({blob.id, 0, get_row_count(blob.size)});
+      }
     }
     DODECA_CO_RETURN_IF_ERROR(co_await verify_ranges(shard, ranges, ranges.size(), work_class));
     if (writes->size() <= kListPageSize) co_return {};

@@ -2,6 +2,7 @@
 
 #include "node/repair/copy_verifier.h"
 #include "node/repair/repair_budget.h"
+#include "node/repair/space_refusal.h"
 
 namespace dodeca {
 
@@ -17,6 +18,7 @@ struct RepairContext {
   Runtime& runtime = connection.get_runtime();
   RepairBudget budget{runtime};
   CopyVerifier verifier{runtime, store};
+  SpaceRefusal space_refusal;
   TrafficCounters traffic;
   std::map<NodeId, TimePoint> copy_times_by_source;  // When a move last stored a block of each.
 };

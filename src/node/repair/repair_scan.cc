@@ -38,6 +38,7 @@ class RepairScan {
   const TimePoint deadline_;
   const bool is_repetition_;
   bool has_found_link_ = false;
+  bool has_reached_refused_write_ = false;
 };
 
 Task<Status> RepairScan::repair_pages() {
@@ -84,8 +85,16 @@ Task<Status> RepairScan::repair_page(const std::vector<WriteId>& ids) {
   Status status;
   for (const TransferItem& item : transfer.get_items()) {
     const Status result = losses_.record_outcome(item, staged_link_ids->contains(item.write.id));
-    if (!result && !has_error_code(status, ErrorCode::kNoSpace)) status = result;
+    if (result || has_error_code(status, ErrorCode::kNoSpace)) continue;
+    status = result;
+    if (has_error_code(result, ErrorCode::kNoSpace)) {
+      shard_.backlog.set_refused_write(item.write.id);
+      context_.space_refusal.record_refusal(store_.get_usage(), context_.runtime.get_time());
+    }
   }
+  if (has_reached_refused_write_)
+    status =
+        make_error(ErrorCode::kNoSpace, "the disk has gained no space since it refused a piece");
   co_await losses_.record_staged_states(transfer.get_items());
   co_return status;
 }
@@ -95,6 +104,7 @@ Task<Result<std::set<WriteId>>> RepairScan::start_repairs(const std::vector<Writ
                                                           BlockTransfer& transfer) {
   SkippedWrites& skipped_writes = shard_.skipped_writes;
   std::set<WriteId> staged_link_ids;
+  std::set<BlobId> started_blobs;
   for (const WriteId& id : ids) {
     if (transfer.is_out_of_space()) break;
     if (is_repetition_ && skipped_writes.contains_write(id)) continue;
@@ -116,6 +126,20 @@ Task<Result<std::set<WriteId>>> RepairScan::start_repairs(const std::vector<Writ
     const Result<bool> is_skipped = co_await losses_.check_skipped_write(record, min_proof_times_);
     DODECA_CO_RETURN_IF_ERROR(is_skipped);
     if (*is_skipped) continue;
+    // Other writes are fetched even on a full disk, because their skip needs no space.
+    if (shard_.backlog.is_refused_write(id) &&
+        context_.space_refusal.is_current(store_.get_usage(), context_.runtime.get_time())) {
+      has_reached_refused_write_ = true;
+      break;
+    }
+    // A blob's rows count as missing until they are stored, so each link would fetch them again.
+    if (std::ranges::any_of(record.blobs, [&](const BlobReference& blob) {
+          return started_blobs.contains(blob.id);
+        })) {
+      co_await transfer.finish_items();
+      started_blobs.clear();
+    }
+    for (const BlobReference& blob : record.blobs) started_blobs.insert(blob.id);
     transfer.set_max_batch_bytes(context_.budget.get_max_batch_bytes(cause));
     co_await transfer.add_write(record);
   }

@@ -24,6 +24,11 @@ Status validate_request(const GetPiecesRequest& request) {
                     kMaxRowsPerFetch);
 }
 
+bool has_all_rows(const std::vector<BlobRows>& ranges,
+                  const std::vector<std::vector<Block>>& blocks) {
+  return std::ranges::equal(ranges, blocks, {}, &BlobRows::row_count, &std::vector<Block>::size);
+}
+
 // A read is much cheaper than the decoding and the write at the requester.
 std::uint64_t estimate_cost(const GetPiecesRequest& request) { return request.ranges.size() / 4; }
 
@@ -60,11 +65,16 @@ Task<Result<GetPiecesResponse>> PieceSource::handle_request(GetPiecesRequest req
     DODECA_CO_RETURN_IF_ERROR(co_await wait_for_rebuild_budget(request.rebuild_bytes));
   }
   co_await runtime_.get_scheduler().wait_for_turn(request.work_class, estimate_cost(request));
-  DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
-  auto blocks = co_await store_.read_block_ranges(request.header.shard, std::move(request.ranges),
+  DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/false));
+  const Status initial_fence = table_.check_holder(request.header, /*is_fenced=*/true);
+  auto blocks = co_await store_.read_block_ranges(request.header.shard, request.ranges,
                                                   request.work_class, deadline);
   DODECA_CO_RETURN_IF_ERROR(blocks);
-  DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
+  // A block is the same under every map. Only its absence is evidence that needs the fence.
+  if (!has_all_rows(request.ranges, *blocks)) {
+    DODECA_CO_RETURN_IF_ERROR(initial_fence);
+    DODECA_CO_RETURN_IF_ERROR(table_.check_holder(request.header, /*is_fenced=*/true));
+  }
   co_return GetPiecesResponse{std::move(*blocks)};
 }
 
