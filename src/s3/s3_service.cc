@@ -18,10 +18,20 @@ namespace dodeca::s3 {
 namespace {
 
 constexpr Duration kMinLogInterval = 1s;
+// The buffer of a socket takes this at once.
+constexpr std::size_t kMaxUnreservedBodySize = 4096;
 
 // The query is left out because it can hold a signature.
 std::string_view get_path(const HttpRequest& request) {
   return request.target.substr(0, request.target.find('?'));
+}
+
+// Reserves the `size` of a response unless its operation has reserved memory itself.
+bool try_cover_response(OperationContext& context, std::size_t size) {
+  if (context.reservation || size <= kMaxUnreservedBodySize) return true;
+  if (!context.buffer_claim.is_active())
+    context.reservation = context.memory_budget.try_reserve_for_listing(size);
+  return context.reservation.has_value();
 }
 
 }  // namespace
@@ -189,6 +199,14 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   if (buffer_claim.is_active() && is_read_method(request.http.method))
     DODECA_CO_RETURN_IF_ERROR(co_await context.wait_for_buffer_share(kInitialReservationSize));
   S3Result<HttpResponse> response = co_await (*route)->operation(context);
+  if (const std::size_t size = response ? get_total_size(response->body) : 0;
+      is_read_method(request.http.method) && response && !response->stream &&
+      !try_cover_response(context, size)) {
+    // A request that waits must hold nothing, and a read can be repeated.
+    response = HttpResponse();
+    DODECA_CO_RETURN_IF_ERROR(co_await context.reserve_memory(size));
+    response = co_await (*route)->operation(context);
+  }
   if (admission != nullptr && (response || response.error().code.status < 500)) {
     const TimePoint now = runtime_.get_time();
     admission->record_completion(now - std::max(record.start_time, exchange.last_wait_end_time),
@@ -207,7 +225,7 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   DODECA_CO_RETURN_IF_ERROR(access.authorize_result(response));
   if (response && form != nullptr) response = form->convert_response(*response);
   if (response && pacer.is_active()) co_await pacer.pace_response(*response);
-  if (response) response->reservation = std::move(context.reservation);
+  if (response && context.reservation) response->reservation = std::move(*context.reservation);
   co_return response;
 }
 

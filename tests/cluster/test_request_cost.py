@@ -7,11 +7,9 @@ import http.client
 from collections.abc import Sequence
 
 from support.known_bugs import check_known_bug, expect_known_bug
-from support.objects import MIB
 from support.observed_cluster import ClusterFactory, ObservedCluster
-from support.process_usage import count_node_cpu_ticks, get_peak_memory_bytes
-from support.restarts import restart_processes
-from support.s3_client import BUCKET, HttpClient, create_boto_client
+from support.process_usage import count_node_cpu_ticks
+from support.s3_client import HttpClient, create_boto_client
 from support.versions import create_versioned_bucket
 
 # The timeout keeps the overloaded nodes up.
@@ -64,18 +62,3 @@ def test_page_of_versions_does_not_scan_later_markers(start_cluster: ClusterFact
     check_known_bug(
         first_page_ticks < 5 * max(last_page_ticks, 5), f"{first_page_ticks=} {last_page_ticks=}"
     )
-
-
-@expect_known_bug("H107", is_deterministic=False)
-def test_batch_deletions_stay_within_buffer_memory(start_cluster: ClusterFactory) -> None:
-    buffer_memory_mib = 64
-    cluster = start_cluster(*CLUSTER_FLAGS)
-    cluster.create_objects()
-    with open(cluster.get_process("gw1")["config_file"], "a") as config:
-        config.write(f'buffer_memory = "{buffer_memory_mib}MiB"\n')
-    restart_processes(cluster, "gw1")
-    initial_bytes = get_peak_memory_bytes(cluster, "gw1")
-    send_burst(cluster, "POST", make_batch_deletions(BUCKET, 250, 32))
-    growth_mib = (get_peak_memory_bytes(cluster, "gw1") - initial_bytes) // MIB
-    cluster.control_processes("kill")
-    check_known_bug(growth_mib < 1.5 * buffer_memory_mib, f"{growth_mib=} {buffer_memory_mib=}")

@@ -176,6 +176,9 @@ void CachedRead::adopt_copy() {
     result.reservation = {context_.block_memory, kCallerReservationSize};
     if (!copy->content || !result.reservation.try_grow(copy->content->size())) return;
     result.first_bytes = {copy->content->get_slice(begin, end - begin)};
+    // The caller reserves only the range, and a slice keeps the whole copy.
+    if (copy->content->size() > std::max<std::uint64_t>(end - begin, kCallerReservationSize))
+      result.first_bytes = {Buffer::copy_from(result.first_bytes.front().get_view())};
   }
   is_from_copy_ = true;
   candidate_ = {std::make_shared<const WriteRecord>(std::move(copy->record)), std::move(result),

@@ -84,6 +84,13 @@ std::uint64_t StreamingReader::limit_buffered_bytes(std::uint64_t size) {
     first_bytes_.pop_back();
     if (!batches_) begin_streaming();
   }
+  // A read copy is one buffer, all of which a slice would keep.
+  if (!first_bytes_.empty() && requested_offset_ - consumed_offset_ > size) {
+    requested_offset_ = (consumed_offset_ + size) / kMaxBlockSize * kMaxBlockSize;
+    first_bytes_.front() = Buffer::copy_from(
+        first_bytes_.front().get_view().substr(0, requested_offset_ - consumed_offset_));
+    if (!batches_) begin_streaming();
+  }
   return std::max(size, requested_offset_ - consumed_offset_);
 }
 

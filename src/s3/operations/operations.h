@@ -75,7 +75,7 @@ struct OperationContext {
   QuotaReservation& quota;  // An operation reserves each object or part that it writes.
   BufferShare::Claim& buffer_claim;
   BucketId bucket_id{};  // Set if the route requires an existing bucket.
-  MemoryBudget::Reservation reservation;
+  std::optional<MemoryBudget::Reservation> reservation;
   FormUpload* form = nullptr;  // Set if `request` stands for a form upload.
 };
 

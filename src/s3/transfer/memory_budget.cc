@@ -3,6 +3,14 @@
 namespace dodeca::s3 {
 namespace {
 
+constexpr std::size_t kDeletionSize = 32 << 10;  // Its coroutines and its requests.
+
+std::optional<MemoryPool::Reservation> try_reserve_above_margin(MemoryPool& pool, std::size_t size,
+                                                                std::size_t margin_size) {
+  const std::optional<MemoryPool::Reservation> margin = pool.try_reserve(margin_size);
+  return margin ? pool.try_reserve(size) : std::nullopt;
+}
+
 Task<> acquire_permit(Semaphore& semaphore, std::size_t size,
                       std::optional<Semaphore::Permit>& permit, Notifier& acquired) {
   permit = co_await semaphore.acquire(size);
@@ -26,20 +34,31 @@ Task<Result<MemoryPool::Reservation>> MemoryPool::reserve(std::size_t size) {
   co_return make_error(ErrorCode::kOverloaded, "the gateway has no free buffer of size={}", size);
 }
 
+std::optional<MemoryBudget::Reservation> MemoryBudget::try_reserve_or_borrow(MemoryPool& own_pool,
+                                                                             std::size_t size) {
+  if (auto reservation = own_pool.try_reserve(size)) return reservation;
+  return small_pool_.try_reserve(size);
+}
+
 Task<Result<MemoryBudget::Reservation>> MemoryBudget::reserve_or_borrow(MemoryPool& own_pool,
                                                                         std::size_t size) {
-  for (MemoryPool* pool : {&own_pool, &small_pool_}) {
-    if (auto reservation = pool->try_reserve(size)) co_return std::move(*reservation);
-  }
+  if (auto reservation = try_reserve_or_borrow(own_pool, size)) co_return std::move(*reservation);
   co_return co_await own_pool.reserve(size);
+}
+
+Task<Result<MemoryBudget::Reservation>> MemoryBudget::reserve_for_deletions(
+    std::size_t deletion_count) {
+  const std::size_t size = deletion_count * kDeletionSize;
+  if (auto reservation = try_reserve_above_margin(small_pool_, size, small_capacity_ / 2))
+    co_return std::move(*reservation);
+  co_return co_await large_pool_.reserve(size);
 }
 
 std::optional<MemoryBudget::Reservation> MemoryBudget::try_reserve_blocks(std::size_t size) {
   if (auto reservation = block_pool_.try_reserve(size)) return reservation;
   for (const auto& [pool, margin_size] : {std::pair(&download_pool_, download_capacity_ / 8),
                                           std::pair(&large_pool_, download_capacity_ / 2)}) {
-    const std::optional<Reservation> margin = pool->try_reserve(margin_size);
-    if (auto reservation = margin ? pool->try_reserve(size) : std::nullopt) return reservation;
+    if (auto reservation = try_reserve_above_margin(*pool, size, margin_size)) return reservation;
   }
   return std::nullopt;
 }

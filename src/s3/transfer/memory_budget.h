@@ -39,7 +39,8 @@ class MemoryBudget {
   MemoryBudget(Runtime& runtime, std::size_t capacity_bytes)
       : read_pool_(runtime, capacity_bytes / 32),
         listing_pool_(runtime, capacity_bytes / 32),
-        small_pool_(runtime, capacity_bytes / 16 * 3),
+        small_capacity_(capacity_bytes / 16 * 3),
+        small_pool_(runtime, small_capacity_),
         large_pool_(runtime, capacity_bytes / 32 * 11),
         stripe_limit_(runtime, capacity_bytes / 32 * 11 / 8 * 5),
         stripe_capacity_(capacity_bytes / 32 * 11 / 8 * 5),
@@ -64,6 +65,12 @@ class MemoryBudget {
   Task<Result<Reservation>> reserve_for_listing(std::size_t size) {
     return reserve_or_borrow(listing_pool_, size);
   }
+  std::optional<Reservation> try_reserve_for_listing(std::size_t size) {
+    return try_reserve_or_borrow(listing_pool_, size);
+  }
+  // For the concurrent deletions of a batch, which can last for seconds. It leaves the small
+  // requests half of their pool, and otherwise waits among the large ones.
+  Task<Result<Reservation>> reserve_for_deletions(std::size_t deletion_count);
   // A BlockReserver. It may use free space of the downloads and of the large requests, but leaves
   // them an eighth and about half of their pools.
   std::optional<Reservation> try_reserve_blocks(std::size_t size);
@@ -76,10 +83,12 @@ class MemoryBudget {
   static constexpr std::size_t kMaxSmallSize = 2 << 20;
 
   MemoryPool& select_pool(std::size_t size) { return is_large(size) ? large_pool_ : small_pool_; }
+  std::optional<Reservation> try_reserve_or_borrow(MemoryPool& own_pool, std::size_t size);
   Task<Result<Reservation>> reserve_or_borrow(MemoryPool& own_pool, std::size_t size);
 
   MemoryPool read_pool_;
   MemoryPool listing_pool_;
+  std::size_t small_capacity_;
   MemoryPool small_pool_;
   MemoryPool large_pool_;
   MemoryPool stripe_limit_;  // Counts the part of `large_pool_` that stripes occupy.

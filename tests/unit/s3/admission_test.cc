@@ -198,5 +198,42 @@ TEST_F(AdmissionTest, SmallCopyDoesNotWaitForLargeUploads) {
   EXPECT_EQ(get_outcome({"PUT", "/bucket/copy", {{"x-amz-copy-source", "bucket/source"}}}), "200");
 }
 
+TEST_F(AdmissionTest, BatchesRunOnlyTheDeletionsThatTheyHaveReserved) {
+  std::string body = "<Delete>";
+  for (int index = 0; index < 32; ++index)
+    body += fmt::format("<Object><Key>{}</Key></Object>", index);
+  std::size_t deletion_count = 0;
+  backend_.before_object_operation = [&] {
+    ++deletion_count;
+    return server_process_.sleep_for(2 * MemoryPool::kWaitTimeout);
+  };
+  for (int index = 0; index < 100; ++index)
+    start_request({"POST", "/bucket?delete=", {}, body + "</Delete>"});
+  simulator_.run_for(1s);
+  EXPECT_LT(deletion_count * (32 << 10), kMaxBufferedBytes / 2);
+  backend_.before_object_operation = nullptr;
+  put_object("small", "content");
+  std::map<std::string, int> counts;
+  for (TestConnection& connection : connections_)
+    ++counts[connection.read_response().get_outcome()];
+  EXPECT_EQ(counts["200"], deletion_count / 32);
+  EXPECT_EQ(counts["503 SlowDown"], connections_.size() - counts["200"]);
+}
+
+TEST_F(AdmissionTest, UnreadBucketListingsAreBounded) {
+  for (int index = 0; index < 3000; ++index)
+    ASSERT_EQ(get_outcome({"PUT", fmt::format("/{:063}", index)}), "200");
+  const std::size_t size = send_request({"GET", "/"}).body.size();
+  while (connections_.size() * size < kMaxBufferedBytes / 2) start_request({"GET", "/"});
+  simulator_.run_for(100ms);
+  EXPECT_EQ(get_outcome({"GET", "/"}), "503 SlowDown");
+
+  simulator_.run_for(MemoryPool::kWaitTimeout);
+  TestConnection& waiting_listing = start_request({"GET", "/"});
+  simulator_.run_for(1s);
+  while (connections_.size() > 1) connections_.pop_front();
+  EXPECT_EQ(waiting_listing.read_response().body.size(), size);
+}
+
 }  // namespace
 }  // namespace dodeca::s3

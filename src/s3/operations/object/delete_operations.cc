@@ -10,7 +10,7 @@ namespace dodeca::s3 {
 namespace {
 
 constexpr std::size_t kMaxDeletionCount = 1000;
-constexpr int kConcurrentDeletionCount = 32;
+constexpr std::size_t kConcurrentDeletionCount = 32;
 // A costly policy takes milliseconds per key, during which the thread's other requests wait.
 constexpr std::size_t kDecisionsPerTurn = 4;
 // Well below the 60 s after which the AWS clients abandon a request and repeat it.
@@ -160,10 +160,23 @@ Task<S3Status> confirm_unwritten_result(OperationContext& context) {
   return confirm_bucket(context.backend, context.request.bucket, context.bucket_id);
 }
 
+std::size_t get_worker_count(const DeletionBatch& batch) {
+  return std::min(batch.deletions.size(), kConcurrentDeletionCount);
+}
+
+// A large reservation for the body has room for the deletions once its text is freed. Two waits in
+// one pool could also deadlock.
+Task<Result<MemoryBudget::Reservation>> reserve_workers(OperationContext& context,
+                                                        const DeletionBatch& batch) {
+  const std::optional<std::uint64_t> body_size = context.request.http.content_length;
+  if (!body_size || MemoryBudget::is_large(4 * *body_size)) co_return MemoryBudget::Reservation();
+  co_return co_await context.memory_budget.reserve_for_deletions(get_worker_count(batch));
+}
+
 OperationTask run_batch(OperationContext& context, DeletionBatch& batch) {
   batch.deadline = context.runtime.get_time() + kBatchTimeout;
   TaskScope workers;
-  for (int index = 0; index < kConcurrentDeletionCount; ++index) {
+  for (std::size_t index = 0; index < get_worker_count(batch); ++index) {
     workers.spawn(run_deletions(context, batch));
   }
   co_await workers.join_all();
@@ -209,11 +222,14 @@ OperationTask delete_object(OperationContext& context) {
 }
 
 OperationTask delete_objects(OperationContext& context) {
-  const S3Result<std::optional<XmlElement>> root = co_await context.read_xml_body("Delete");
+  S3Result<std::optional<XmlElement>> root = co_await context.read_xml_body("Delete");
   DODECA_CO_RETURN_IF_ERROR(root);
   if (!*root) co_return make_s3_error(kMalformedXml, "the request must have a Delete element");
   S3Result<DeletionBatch> batch = parse_batch(**root);
   DODECA_CO_RETURN_IF_ERROR(batch);
+  root->reset();
+  const Result<MemoryBudget::Reservation> reservation = co_await reserve_workers(context, *batch);
+  DODECA_CO_RETURN_IF_ERROR(reservation);
   for (std::size_t count = 0; BatchEntry & deletion : batch->deletions) {
     if (!deletion.status) continue;
     if (++count % kDecisionsPerTurn == 0) co_await context.runtime.yield_to_event_loop();

@@ -87,6 +87,29 @@ TEST_F(PersistentCopyTest, ReadTakesAtMostOneSeekAndItsRepetitionNone) {
   }
 }
 
+TEST_F(PersistentCopyTest, DownloadKeepsOnlyThePartOfACopyThatItsWindowHolds) {
+  constexpr std::size_t kSize = 4 * kMaxBlockSize;
+  const auto run_task = [&](auto task) {
+    return cluster_.simulator.run_task(*gateway_.process, std::move(task));
+  };
+  ASSERT_TRUE(run_write(0, kSize));
+  read_objects(1, kSize);  // Sends the copy to its home.
+  cluster_.simulator.run_for(1s);
+  const std::uint64_t initial_count = path_counts_["owners confirm a read copy"];
+  const auto reader = run_task(gateway_.client->open_object(cluster_.make_key("0"), {})).value();
+  ASSERT_GT(path_counts_["owners confirm a read copy"], initial_count);
+  ASSERT_EQ(reader->limit_buffered_bytes(kMaxBlockSize), kMaxBlockSize);
+  // The rest is still that of the opened version.
+  ASSERT_TRUE(run_write(0, 1));
+  std::string content;
+  while (content.size() < kSize) {
+    const Buffer bytes = join_buffers(run_task(reader->read_next()).value());
+    ASSERT_EQ(bytes.size(), kMaxBlockSize);
+    content += bytes.get_view();
+  }
+  EXPECT_TRUE(content == make_content(0, kSize));
+}
+
 TEST_F(PersistentCopyTest, SecondHomeServesTheCopiesOfAStoppedOrFrozenNode) {
   Machine& node = *cluster_.get_nodes()[3];
   cluster_.set_paused(node, true);
