@@ -63,14 +63,14 @@ Task<Result<LeaderClient::Route>> LeaderClient::wait_for_route(TimePoint deadlin
     if (leader_ && std::ranges::count(subscription_.get_monitor_addresses(), *leader_) == 0)
       leader_.reset();
     if (const std::optional<Route> route = find_route()) {
-      if (route->forwarder && runtime_.get_time() >= last_probe_time_ + kLeaderCheckInterval) {
+      if (route->forwarder && runtime_.get_time() >= last_probe_time_ + get_check_interval()) {
         probe_monitors();
       }
       co_return *route;
     }
     if (runtime_.get_time() >= probe_time) {
       probe_monitors();
-      probe_time = runtime_.get_time() + backoff.take_delay();
+      probe_time = runtime_.get_time() + backoff.take_delay() + rpc_client_.get_delay_allowance();
     }
     co_await changed_.wait_until(runtime_, std::min(deadline, probe_time));
     DODECA_CO_RETURN_IF_ERROR(check_credentials());
@@ -141,14 +141,14 @@ Task<Result<Buffer>> LeaderClient::run_attempt(Route route, MethodId method, Buf
                  *result = std::move(reply);
                  changed_.notify_all();
                });
-  TimePoint probe_time = start_time + kLeaderCheckInterval;
+  TimePoint probe_time = start_time + get_check_interval();
   while (!*result && runtime_.get_time() < deadline) {
     if (is_outdated(route)) {
       co_return make_error(ErrorCode::kNotLeader, "leader={} was replaced", format_address(leader));
     }
     if (runtime_.get_time() >= probe_time) {
       probe_monitors();
-      probe_time = runtime_.get_time() + kLeaderCheckInterval;
+      probe_time = runtime_.get_time() + get_check_interval();
     }
     co_await changed_.wait_until(runtime_, std::min(deadline, probe_time));
   }
@@ -168,6 +168,11 @@ Task<Result<Buffer>> LeaderClient::run_attempt(Route route, MethodId method, Buf
                        format_address(leader));
 }
 
+// On a slow network every call is pending for long, and would cause a probe of each monitor.
+Duration LeaderClient::get_check_interval() const {
+  return kLeaderCheckInterval + rpc_client_.get_delay_allowance();
+}
+
 void LeaderClient::probe_monitors() {
   const std::vector<Address> addresses = subscription_.get_monitor_addresses();
   std::erase_if(monitors_, [&](const auto& entry) {
@@ -185,6 +190,7 @@ void LeaderClient::probe_monitors() {
 
 void LeaderClient::record_probe(Address address, TimePoint send_time,
                                 const Result<ProbeResponse>& reply) {
+  if (reply) rpc_client_.record_round_trip(runtime_.get_time() - send_time);
   MonitorState& state = monitors_[address];
   state = {
       .reported_leader = reply.map(&ProbeResponse::leader),

@@ -47,6 +47,7 @@ class LeaderClient {
                     ReplyCallback callback);
   Task<Result<Buffer>> run_attempt(Route route, MethodId method, BufferChain payload,
                                    TimePoint deadline);
+  Duration get_check_interval() const;
   void probe_monitors();
   void record_probe(Address address, TimePoint send_time, const Result<ProbeResponse>& reply);
   void update_leader();

@@ -3,6 +3,7 @@
 #include "cluster/backoff.h"
 #include "common/log.h"
 #include "map/upgrade_state.h"
+#include "protocol/node_protocol.h"
 
 namespace dodeca {
 namespace {
@@ -16,8 +17,11 @@ constexpr Duration kSubscriptionGracePeriod = 2ms;
 constexpr Duration kFetchTimeout = 5s;
 // The first map has megabytes, so a second source is asked only after this silence of the first.
 constexpr Duration kSnapshotHedgeDelay = 300ms;
+constexpr int kHedgeRoundTripCount = 4;  // Opening a connection takes three.
 // Monitors that lack a committed epoch for this long may have been replaced.
 constexpr Duration kSearchDelay = 100ms;
+// A monitor that is silent for less may only be sending the map to many processes.
+constexpr Duration kSearchSilence = 1s;
 // A rebalance plan takes milliseconds to apply, and all processes of a machine must not do so at
 // once. One that needs the epoch meanwhile fetches it.
 constexpr std::size_t kLargeUpdateSize = 32 << 10;
@@ -168,25 +172,48 @@ Task<> MapSubscription::fetch_requested_epoch() {
     const Epoch known_epoch = history_.get_map()->epoch;
     if (known_epoch >= requested_epoch_ || runtime_.get_time() >= fetch_deadline_) break;
     const std::vector<Address> monitors = get_monitor_addresses();
-    if ((!fetch_peer_ && monitors.empty()) || is_map_arriving()) continue;
+    if (!fetch_peer_ && monitors.empty()) continue;
+    if (is_map_arriving(known_epoch == 0 ? kSnapshotHedgeDelay : 0s)) continue;
     const Address source = fetch_peer_ ? *fetch_peer_ : monitors[index++ % monitors.size()];
     fetch_peer_.reset();
-    if (delay >= kSearchDelay) search_newer_map();
-    if (pending_sources_.contains(source)) continue;
-    pending_sources_.insert(source);
-    rpc_client_.call(source, GetMapRequest{known_epoch}, kFetchTimeout)
-        .set_callback([this, source](Result<MapUpdate> reply) {
-          pending_sources_.extract(source);
-          apply_reply(source, reply);
-        });
+    if (delay >= kSearchDelay &&
+        !is_map_arriving(kSearchSilence + rpc_client_.get_delay_allowance())) {
+      search_newer_map();
+    }
+    if (pending_sources_.empty()) {
+      fetch_map(source);
+    } else if (!pending_sources_.contains(source)) {
+      scope_.spawn(hedge_fetch(source));
+    }
   }
   requested_epoch_ = 0;
   fetch_deadline_ = {};
   fetch_peer_.reset();
 }
 
-bool MapSubscription::is_map_arriving() const {
-  const Duration max_silence = history_.get_map()->epoch == 0 ? kSnapshotHedgeDelay : 0s;
+void MapSubscription::fetch_map(Address source) {
+  pending_sources_.insert(source);
+  rpc_client_.call(source, GetMapRequest{history_.get_map()->epoch}, kFetchTimeout)
+      .set_callback([this, source](Result<MapUpdate> reply) {
+        pending_sources_.extract(source);
+        apply_reply(source, reply);
+      });
+}
+
+// A slow network silences every source, and a second copy of the map would slow it further. So
+// `source` must first show that it answers much faster than the pending ones.
+Task<> MapSubscription::hedge_fetch(Address source) {
+  const TimePoint start_time = runtime_.get_time();
+  const auto reply = co_await rpc_client_.call(source, PingRequest{}, kPollTimeout);
+  if (has_error_code(reply, ErrorCode::kTimeout) || history_.get_map()->epoch >= requested_epoch_ ||
+      pending_sources_.contains(source) ||
+      is_map_arriving(kHedgeRoundTripCount * (runtime_.get_time() - start_time))) {
+    co_return;
+  }
+  fetch_map(source);
+}
+
+bool MapSubscription::is_map_arriving(Duration max_silence) const {
   return std::ranges::any_of(pending_sources_, [&](Address source) {
     return rpc_client_.get_unresponsive_duration(source) <= max_silence;
   });

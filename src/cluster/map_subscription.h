@@ -36,7 +36,10 @@ class MapSubscription {
   void reload_added_monitors();
   Task<> poll_monitors();
   Task<> fetch_requested_epoch();
-  bool is_map_arriving() const;
+  void fetch_map(Address source);
+  Task<> hedge_fetch(Address source);
+  // Returns whether a pending source has been silent for at most `max_silence`.
+  bool is_map_arriving(Duration max_silence) const;
   Status apply_reply(Address source, const Result<MapUpdate>& reply);
 
   Runtime& runtime_;

@@ -116,20 +116,21 @@ Task<> NodeWatcher::run_checks() {
 
 bool NodeWatcher::check_node(NodeId node) {
   NodeState& state = nodes_[to_integer(node)];
-  const Duration connection_silence =
-      connection_.get_rpc_client().get_unresponsive_duration(state.address);
+  const RpcClient& client = connection_.get_rpc_client();
+  const Duration connection_silence = client.get_unresponsive_duration(state.address);
+  // The silence that all nodes share on a slow network must cause no further pings.
+  const Duration allowance = client.get_delay_allowance();
   if (!state.unanswered_ping_time) {
-    if (!state.answered_ping_time || connection_silence >= kCheckInterval)
+    if (!state.answered_ping_time || connection_silence >= kCheckInterval + allowance)
       send_ping(node, kFullPaddingSize);
     return false;
   }
   if (state.pending_count == 0) send_ping(node, kFullPaddingSize);
-  const bool was_late = state.silence >= kLateReplyDelay;
   state.silence = std::min(runtime_.get_time() - *state.unanswered_ping_time,
                            state.silence + 2 * kCheckInterval);
   state.is_unreachable |=
       state.silence >= kNodeSilenceTimeout && connection_silence >= kMinConnectionSilence;
-  return !was_late && state.silence >= kLateReplyDelay;
+  return state.silence >= kLateReplyDelay + allowance && !std::exchange(state.is_late, true);
 }
 
 void NodeWatcher::update_isolation() {
@@ -170,10 +171,12 @@ void NodeWatcher::record_ping_result(NodeId node, TimePoint send_time, bool has_
   NodeState& state = nodes_[to_integer(node)];
   state.pending_count = std::max(state.pending_count - 1, 0);
   if (!has_reply) return;
+  connection_.get_rpc_client().record_round_trip(runtime_.get_time() - send_time);
   state.answered_ping_time = send_time;
   state.unanswered_ping_time =
       send_time < state.last_ping_time ? std::optional(state.last_ping_time) : std::nullopt;
   state.silence = {};
+  state.is_late = false;
   state.is_unreachable = false;
 }
 

@@ -35,6 +35,7 @@ class NodeWatcher {
     std::optional<TimePoint> answered_ping_time;    // When the last answered ping was sent.
     std::optional<TimePoint> unanswered_ping_time;  // When the wait for the next reply began.
     Duration silence{};  // Of that wait, without the pauses of this process.
+    bool is_late = false;
     bool is_unreachable = false;
   };
 

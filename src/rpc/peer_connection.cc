@@ -30,6 +30,15 @@ bool has_large_reply(MethodId method) {
          method == MethodId::kDecodePieces;
 }
 
+// The callers of these methods repeat them, or do more expensive work, after a timeout.
+bool is_repeated_after_timeout(MethodId method) {
+  using enum MethodId;
+  constexpr std::array kMethods{kGetMap,          kProbe,      kSurveyNode,
+                                kExchangeDigests, kGetSummary, kListChildren,
+                                kListWrites,      kGetWrites,  kGetSuccessors};
+  return std::ranges::find(kMethods, method) != kMethods.end();
+}
+
 Task<> store_status(Task<Status> task, std::optional<Status>& status, Notifier& finished) {
   status = co_await task;
   finished.notify_all();
@@ -38,7 +47,8 @@ Task<> store_status(Task<Status> task, std::optional<Status>& status, Notifier& 
 // Each step of the timeout lasts for at least one iteration of the event loop, so a process that
 // lacks CPU time does not repeat a handshake for its own slowness.
 Task<Status> run_first_handshake(Runtime& runtime, const ClusterCredentials& credentials,
-                                 FrameStream& stream) {
+                                 FrameStream& stream, const CongestionWindow& window,
+                                 Duration connect_duration) {
   constexpr int kStepCount = 25;
   std::optional<Status> status;
   Notifier finished;
@@ -47,6 +57,10 @@ Task<Status> run_first_handshake(Runtime& runtime, const ClusterCredentials& cre
   for (int step = 0; step < kStepCount && !status; ++step) {
     co_await finished.wait_until(runtime, runtime.get_time() + kFirstHandshakeTimeout / kStepCount);
   }
+  // The handshake takes two round trips, like the one that the connect has just measured.
+  const TimePoint deadline =
+      runtime.get_time() + std::max(window.get_delay_allowance(), 4 * connect_duration);
+  if (!status) co_await finished.wait_until(runtime, deadline);
   if (!status) co_return make_error(ErrorCode::kTimeout, "the first handshake has timed out");
   co_return *status;
 }
@@ -64,11 +78,12 @@ Status PeerConnection::check_admission() const {
 void PeerConnection::start_call(OutgoingFrame request, Duration timeout, ReplyCallback callback) {
   request.header.call_id = next_call_id_++;
   timeout = std::min(timeout, kMaxCallTimeout);
-  const TimePoint deadline = get_time() + timeout;
+  const TimePoint now = get_time();
+  const TimePoint deadline = now + timeout;
   const bool is_large = request.header.payload_size >= kLargeMessageSize;
   large_request_count_ += is_large;
-  calls_.emplace(request.header.call_id,
-                 Call{std::move(callback), deadline, timeout, request.header.method, is_large});
+  calls_.emplace(request.header.call_id, Call{std::move(callback), now, deadline, timeout,
+                                              request.header.method, is_large});
   unsent_bytes_ += request.get_queued_size();
   unsent_requests_.push_back(std::move(request));
   mark_unresponsive();
@@ -84,7 +99,9 @@ Duration PeerConnection::probe_responsiveness() {
   const TimePoint now = get_time();
   const Duration silence = now - *unresponsive_since_;
   if (silence >= kIdlePingDelay) send_ping();
-  if (now >= reconnect_time_) ensure_connection();
+  if (!is_active_ && now >= reconnect_time_ && reconnection_.empty()) {
+    reconnection_.spawn(reconnect_in_background());
+  }
   return silence;
 }
 
@@ -160,9 +177,19 @@ void PeerConnection::extend_large_transfers(TimePoint now) {
   }
 }
 
+void PeerConnection::extend_repeated_calls() {
+  const Duration allowance = context_.window.get_delay_allowance();
+  if (allowance == 0s) return;
+  for (auto& [id, call] : calls_) {
+    if (!is_repeated_after_timeout(call.method) || call.deadline > get_time()) continue;
+    call.deadline = call.start_time + call.timeout + allowance;
+  }
+}
+
 void PeerConnection::expire_calls() {
   const TimePoint now = get_time();
   extend_large_transfers(now);
+  extend_repeated_calls();
   const std::vector<std::uint64_t> ids = list_call_ids(now);
   if (!ids.empty()) {
     mark_unresponsive();
@@ -216,6 +243,18 @@ void PeerConnection::ensure_connection() {
   scope_.spawn(run_connection());
 }
 
+Task<> PeerConnection::reconnect_in_background() {
+  co_await context_.window.run_exchange(attempt_reconnection());
+}
+
+Task<bool> PeerConnection::attempt_reconnection() {
+  // A call may have made an attempt meanwhile.
+  if (is_active_ || get_time() < reconnect_time_) co_return false;
+  ensure_connection();
+  co_await attempt_ended_.wait();
+  co_return stream_ != nullptr;
+}
+
 Task<> PeerConnection::run_connection() {
   // A connection can fail without suspending, and no call may complete inside start_call.
   co_await wait_for_ready_tasks();
@@ -263,7 +302,8 @@ Task<> PeerConnection::detect_dead_connection() {
     co_await context_.runtime.sleep_for(kProbeInterval);
     has_retransmitted_ |= is_unresponsive() && stream_->count_retransmission_timeouts() > 0;
     if (!is_backing_off()) continue;
-    const bool has_answered = co_await probe_with_new_connection(kHandshakeTimeout);
+    const bool has_answered =
+        co_await context_.window.run_exchange(probe_with_new_connection(kHandshakeTimeout));
     has_peer_returned_ = has_answered && is_backing_off();
   }
   report_failure({ErrorCode::kTimeout, "the peer answers only on a new connection"});
@@ -271,14 +311,21 @@ Task<> PeerConnection::detect_dead_connection() {
 
 Task<bool> PeerConnection::probe_with_new_connection(Duration handshake_timeout) {
   const ClusterCredentials credentials = get_credentials();
-  auto transport = co_await context_.runtime.get_network().connect(
-      address_, context_.source_host, make_stream_options(credentials),
-      get_time() + kFirstHandshakeTimeout);
+  auto transport = co_await open_transport(kFirstHandshakeTimeout);
   if (!transport) co_return false;
   FrameStream stream(std::move(*transport));
   const Status status = co_await run_client_handshake_until(context_.runtime, credentials, stream,
                                                             get_time() + handshake_timeout);
   co_return status || status.error().code == ErrorCode::kPermissionDenied;
+}
+
+Task<Result<std::unique_ptr<Stream>>> PeerConnection::open_transport(Duration timeout) {
+  const TimePoint start_time = get_time();
+  auto transport = co_await context_.runtime.get_network().connect(
+      address_, context_.source_host, make_stream_options(get_credentials()),
+      start_time + timeout + context_.window.get_delay_allowance());
+  if (transport) context_.window.record_delay(get_time() - start_time);
+  co_return transport;
 }
 
 Task<Status> PeerConnection::open_connection() {
@@ -287,13 +334,15 @@ Task<Status> PeerConnection::open_connection() {
   const Duration connect_timeout = backoff_ > 0s ? kReconnectTimeout : kConnectTimeout;
   for (bool is_first = true; !stream_; is_first = false) {
     co_await context_.pacer.wait_for_admission(runtime);
-    auto transport = co_await runtime.get_network().connect(address_, context_.source_host,
-                                                            make_stream_options(credentials),
-                                                            get_time() + connect_timeout);
+    const TimePoint start_time = get_time();
+    auto transport = co_await open_transport(connect_timeout);
     DODECA_CO_RETURN_IF_ERROR(transport);
     auto stream = std::make_unique<FrameStream>(std::move(*transport));
-    const Status status = co_await (is_first ? run_first_handshake : run_client_handshake)(
-        runtime, credentials, *stream);
+    Task<Status> handshake = is_first
+                                 ? run_first_handshake(runtime, credentials, *stream,
+                                                       context_.window, get_time() - start_time)
+                                 : run_client_handshake(runtime, credentials, *stream);
+    const Status status = co_await handshake;
     if (is_first && has_error_code(status, ErrorCode::kTimeout)) continue;
     DODECA_CO_RETURN_IF_ERROR(status);
     stream_ = std::move(stream);
@@ -302,6 +351,7 @@ Task<Status> PeerConnection::open_connection() {
   backoff_ = {};
   mark_responsive();
   if (!calls_.empty()) mark_unresponsive();
+  attempt_ended_.notify_all();
   co_return {};
 }
 
@@ -328,6 +378,7 @@ void PeerConnection::close_connection() {
   is_ping_queued_ = false;
   writing_bytes_ = 0;
   is_active_ = false;
+  attempt_ended_.notify_all();
   unsent_requests_.clear();
   unsent_bytes_ = 0;
   // A callback may start a new call and a new connection.
@@ -390,6 +441,7 @@ Status PeerConnection::handle_reply(IncomingFrame&& frame) {
   // The call is gone if it has timed out.
   const auto call = calls_.find(frame.header.call_id);
   if (call == calls_.end()) return {};
+  context_.window.record_reply(call->second.start_time);
   if (reply) record_reply(call->second);
   complete_call(call, std::move(reply));
   return {};

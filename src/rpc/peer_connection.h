@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "rpc/congestion_window.h"
 #include "rpc/connection_pacer.h"
 #include "rpc/frame_stream.h"
 #include "rpc/poll_stamp.h"
@@ -23,6 +24,7 @@ class PeerConnection {
     ClusterCredentials credentials;
     std::uint32_t source_host = 0;
     ConnectionPacer pacer;
+    CongestionWindow window{runtime};
   };
 
   PeerConnection(Context& context, Address address) : context_(context), address_(address) {}
@@ -40,6 +42,7 @@ class PeerConnection {
  private:
   struct Call {
     ReplyCallback callback;
+    TimePoint start_time;
     TimePoint deadline;
     Duration timeout{};
     MethodId method{};
@@ -58,14 +61,19 @@ class PeerConnection {
   void schedule_expiry(TimePoint deadline);
   void record_reply(const Call& call);
   void extend_large_transfers(TimePoint now);
+  void extend_repeated_calls();
   void expire_calls();
   void schedule_ping();
   void send_ping();
 
   void ensure_connection();
+  Task<> reconnect_in_background();
+  // Returns whether the connection has opened.
+  Task<bool> attempt_reconnection();
   Task<> run_connection();
   Task<Status> open_connection_with_any_secret();
   Task<Status> open_connection();
+  Task<Result<std::unique_ptr<Stream>>> open_transport(Duration timeout);
   ClusterCredentials get_credentials() const;
   Task<> detect_dead_connection();
   // Returns whether the peer answers.
@@ -112,12 +120,14 @@ class PeerConnection {
   bool is_active_ = false;        // Connecting or connected.
   std::optional<Error> failure_;  // Of the present connection, or of the last one if not active.
   Notifier failure_reported_;
+  Notifier attempt_ended_;  // The connection has opened or closed.
   bool uses_alternate_secret_ = false;
   Duration backoff_{};
   TimePoint reconnect_time_ = TimePoint::min();
 
   std::unique_ptr<FrameStream> stream_;  // Set once the peer is authenticated.
   TaskScope scope_;
+  TaskScope reconnection_;
 };
 
 }  // namespace dodeca

@@ -57,12 +57,18 @@ class RpcClient {
   template <class Request>
   Future<Result<typename Request::Response>> call(Address address, const Request& request,
                                                   Duration timeout) {
-    using Reply = Result<typename Request::Response>;
-    Future<Reply> future;
-    prepare_call(address, request, timeout).set_callback([future](Reply reply) {
-      future.set_value(std::move(reply));
-    });
-    return future;
+    return prepare_call(address, request, timeout).start_with_future();
+  }
+
+  // Like call, for work that no client has asked for. It waits in the client's CongestionWindow, so
+  // other calls may overtake it. `timeout` begins after that.
+  template <class Request>
+  Future<Result<typename Request::Response>> call_in_background(Address address,
+                                                                const Request& request,
+                                                                Duration timeout) {
+    PreparedCall<Request> prepared = prepare_call(address, request, timeout);
+    prepared.is_background = true;
+    return std::move(prepared).start_with_future();
   }
 
   // A serialized request, whose call starts in set_callback. It stands in for the Future of a
@@ -72,18 +78,28 @@ class RpcClient {
     template <class Callback>
     void set_callback(Callback callback) && {
       constexpr bool kIsRelayed = requires { requires Request::kIsRelayed; };
-      client->start_call(
-          address, Request::kMethod, std::move(payload), timeout,
-          [client = client, reports_loss = reports_connection_loss,
-           callback = std::move(callback)](Result<Buffer> reply) {
-            if (!reports_loss && has_error_code(reply, ErrorCode::kConnectionLost)) {
-              reply.error().code = ErrorCode::kUnavailable;
-            }
-            if (kIsRelayed && reply) client->record_response_size(Request::kMethod, reply->size());
-            callback(reply ? deserialize<typename Request::Response>(*reply)
-                           : Failure(std::move(reply.error())));
-          },
-          kIsRelayed);
+      ReplyCallback handle_reply = [client = client, reports_loss = reports_connection_loss,
+                                    callback = std::move(callback)](Result<Buffer> reply) {
+        if (!reports_loss && has_error_code(reply, ErrorCode::kConnectionLost)) {
+          reply.error().code = ErrorCode::kUnavailable;
+        }
+        if (kIsRelayed && reply) client->record_response_size(Request::kMethod, reply->size());
+        callback(reply ? deserialize<typename Request::Response>(*reply)
+                       : Failure(std::move(reply.error())));
+      };
+      if (is_background) {
+        client->queue_background_call(address, Request::kMethod, std::move(payload), timeout,
+                                      std::move(handle_reply));
+      } else {
+        client->start_call(address, Request::kMethod, std::move(payload), timeout,
+                           std::move(handle_reply), kIsRelayed);
+      }
+    }
+    Future<Result<typename Request::Response>> start_with_future() && {
+      using Reply = Result<typename Request::Response>;
+      Future<Reply> future;
+      std::move(*this).set_callback([future](Reply reply) { future.set_value(std::move(reply)); });
+      return future;
     }
 
     RpcClient* client = nullptr;
@@ -92,6 +108,7 @@ class RpcClient {
     BufferChain payload;
     // Distinguishes a failed connection, as kConnectionLost, from a kUnavailable of the handler.
     bool reports_connection_loss = false;
+    bool is_background = false;
   };
   template <class Request>
   PreparedCall<Request> prepare_call(Address address, const Request& request, Duration timeout) {
@@ -108,6 +125,11 @@ class RpcClient {
   // if it is responsive. Callers use it to route around a stalled or unreachable peer. A query
   // for an unresponsive peer also probes it, so the result recovers without further calls.
   Duration get_unresponsive_duration(Address address) const;
+  // Reports the duration of a call whose handler does not wait. See CongestionWindow.
+  void record_round_trip(Duration duration);
+  // Returns how much longer to wait before silence causes further requests. It is zero while round
+  // trips are fast. The timeouts of the calls for maps, leaders and records grow by it.
+  Duration get_delay_allowance() const;
   // Returns the latest times at which a request can be sent to meet a poll of `address`.
   PollSchedule get_send_schedule(Address address) const;
 
@@ -115,6 +137,8 @@ class RpcClient {
   void raise_min_wire_version(std::uint32_t version);
 
  private:
+  void queue_background_call(Address address, MethodId method, BufferChain payload,
+                             Duration timeout, ReplyCallback callback);
   void record_response_size(MethodId method, std::size_t size);
 
   class Implementation;

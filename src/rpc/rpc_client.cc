@@ -2,6 +2,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
+#include "rpc/background_call_queue.h"
 #include "rpc/call_relay.h"
 #include "rpc/handshake.h"
 #include "rpc/peer_connection.h"
@@ -33,6 +34,9 @@ class RpcClient::Implementation {
     request.header.method = method;
     peer.start_call(std::move(request), timeout, std::move(callback));
   }
+
+  BackgroundCallQueue& get_background_calls() { return background_calls_; }
+  CongestionWindow& get_window() { return context_.window; }
 
   Duration get_unresponsive_duration(Address address) {
     PeerConnection* peer = find_peer(address);
@@ -87,6 +91,11 @@ class RpcClient::Implementation {
   boost::unordered_flat_map<Address, PeerConnection*> peers_by_address_;
   std::vector<std::pair<ReplyCallback, Error>> rejected_calls_;
   Timer rejection_timer_;
+  BackgroundCallQueue background_calls_{
+      context_.window, [this](Address address, BackgroundCallQueue::Call call) {
+        start_call(address, call.method, std::move(call.payload), call.timeout,
+                   std::move(call.callback), /*may_relay=*/false);
+      }};
 };
 
 RpcClient::RpcClient(Runtime& runtime, ClusterCredentials credentials, std::uint32_t source_host,
@@ -99,6 +108,14 @@ Duration RpcClient::get_unresponsive_duration(Address address) const {
   return implementation_->get_unresponsive_duration(address);
 }
 
+void RpcClient::record_round_trip(Duration duration) {
+  implementation_->get_window().record_delay(duration);
+}
+
+Duration RpcClient::get_delay_allowance() const {
+  return implementation_->get_window().get_delay_allowance();
+}
+
 PollSchedule RpcClient::get_send_schedule(Address address) const {
   return implementation_->get_send_schedule(address);
 }
@@ -107,6 +124,12 @@ void RpcClient::start_call(Address address, MethodId method, BufferChain payload
                            ReplyCallback callback, bool may_relay) {
   implementation_->start_call(address, method, std::move(payload), timeout, std::move(callback),
                               may_relay);
+}
+
+void RpcClient::queue_background_call(Address address, MethodId method, BufferChain payload,
+                                      Duration timeout, ReplyCallback callback) {
+  implementation_->get_background_calls().add_call(
+      address, {method, std::move(payload), timeout, std::move(callback)});
 }
 
 void RpcClient::raise_min_wire_version(std::uint32_t version) {

@@ -3,14 +3,12 @@
 import time
 
 from support.firewall import Firewall
-from support.known_bugs import check_known_bug, expect_known_bug
 from support.link_rate import limit_packet_rate, read_queue_counters
 from support.observed_cluster import ClusterFactory
 
 PACKETS_PER_SECOND = 2400  # Four times the rate of the healthy cluster.
 
 
-@expect_known_bug("H108", is_deterministic=False)
 def test_traffic_shrinks_to_the_packet_rate_after_a_restart(
     start_cluster: ClusterFactory, firewall: Firewall
 ) -> None:
@@ -25,4 +23,4 @@ def test_traffic_shrinks_to_the_packet_rate_after_a_restart(
     cluster.control_processes("kill")
     packet_count = counters["packets"] - initial_counters["packets"]
     drop_count = counters["drops"] - initial_counters["drops"]
-    check_known_bug(drop_count <= packet_count / 4, f"{drop_count=} {packet_count=} in 5 s")
+    assert drop_count <= packet_count / 4, f"{drop_count=} {packet_count=} in 5 s"

@@ -43,7 +43,7 @@ std::vector<NodeId> PeerWatcher::check_peers(NodeId self, Duration timeout) {
       }
       missed_check_counts_.erase(id);
       if (is_suspect || (checks_all_peers && node.is_up && id != self)) {
-        std::ignore = client.call(node.address, PingRequest{}, timeout);
+        std::ignore = client.call_in_background(node.address, PingRequest{}, timeout);
       }
     }
   }

@@ -130,8 +130,8 @@ Task<Result<std::vector<RecordPuller::Source>>> RecordPuller::find_sources(
   for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
     if (!slots.contains(slot)) continue;
     const GetSummaryRequest request{route.make_header(slot), std::nullopt, checkpoint_epoch};
-    replies.add_call(slot, connection_.get_rpc_client().call(route.holders[slot].address, request,
-                                                             kPullTimeout));
+    replies.add_call(slot, connection_.get_rpc_client().call_in_background(
+                               route.holders[slot].address, request, kPullTimeout));
   }
 
   PulledSources pulled{.has_remaining_records = remaining_owners.has_remaining_records()};
@@ -244,7 +244,7 @@ Task<Result<bool>> RecordPuller::offer_summary(ShardId shard, SlotIndex slot) {
   DODECA_CO_RETURN_IF_ERROR(status);
   const GroupRoute route = make_route(*connection_.get_map(), shard.group);
   const GetSummaryRequest request{route.make_header(slot), {{shard.slot, status->root_hash}}};
-  const Result<ShardSummary> summary = co_await connection_.get_rpc_client().call(
+  const Result<ShardSummary> summary = co_await connection_.get_rpc_client().call_in_background(
       route.holders[slot].address, request, kPullTimeout);
   DODECA_CO_RETURN_IF_ERROR(summary);
   if (!summary->is_synced)
@@ -294,7 +294,7 @@ Task<Status> RecordPuller::pull_tree(ShardId shard, Source source) {
 
 Task<Result<std::uint64_t>> RecordPuller::pull_range(ShardId shard, const Source& source,
                                                      SummaryRange range) {
-  auto response = co_await connection_.get_rpc_client().call(
+  auto response = co_await connection_.get_rpc_client().call_in_background(
       source.address, ListChildrenRequest{source.header, range}, source.options.timeout);
   DODECA_CO_RETURN_IF_ERROR(response);
   std::vector<RangeSummary>& children = response->children;
@@ -331,7 +331,7 @@ Task<Status> RecordPuller::pull_interval(ShardId shard, const Source& source, Su
   const std::uint64_t last_timestamp_us = ((last.prefix + 1) << shift) - 1;
   // Each page starts at the last write of the previous one.
   for (WriteId first_id{first.prefix << shift, 0};;) {
-    const auto remote_writes = co_await connection_.get_rpc_client().call(
+    const auto remote_writes = co_await connection_.get_rpc_client().call_in_background(
         source.address, ListWritesRequest{source.header, first_id, last_timestamp_us},
         source.options.timeout);
     DODECA_CO_RETURN_IF_ERROR(remote_writes);
@@ -345,7 +345,7 @@ Task<Status> RecordPuller::pull_interval(ShardId shard, const Source& source, Su
 
 Task<Result<std::vector<WriteRecord>>> RecordPuller::fetch_next_records(const Source& source,
                                                                         std::vector<WriteId>& ids) {
-  Result<GetWritesResponse> response = co_await connection_.get_rpc_client().call(
+  Result<GetWritesResponse> response = co_await connection_.get_rpc_client().call_in_background(
       source.address, GetWritesRequest{source.header, ids}, source.options.timeout);
   DODECA_CO_RETURN_IF_ERROR(response);
   if (response->processed_count == 0 || response->processed_count > ids.size()) {
@@ -373,7 +373,7 @@ Task<Status> RecordPuller::pull_writes(ShardId shard, const Source& source,
 Task<Status> RecordPuller::pull_successors(ShardId shard, const Source& source,
                                            std::uint64_t log_position) {
   for (std::optional<LogInterval> interval = LogInterval{log_position}; interval;) {
-    auto response = co_await connection_.get_rpc_client().call(
+    auto response = co_await connection_.get_rpc_client().call_in_background(
         source.address, GetSuccessorsRequest{source.header, *interval}, source.options.timeout);
     DODECA_CO_RETURN_IF_ERROR(response);
     // An owner has usually received them from their writers.

@@ -180,7 +180,7 @@ Task<Result<bool>> RecordPuller::is_key_collected(ShardId shard, const Source& s
 
 Task<Result<std::optional<Tag>>> RecordPuller::fetch_highest_tag(const Source& source,
                                                                  ObjectKey key) {
-  Result<GetTagResponse> response = co_await connection_.get_rpc_client().call(
+  Result<GetTagResponse> response = co_await connection_.get_rpc_client().call_in_background(
       source.address, GetTagRequest{source.header, std::move(key)}, kPullTimeout);
   DODECA_CO_RETURN_IF_ERROR(response);
   co_return std::move(response->highest_tag);
