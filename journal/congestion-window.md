@@ -48,3 +48,7 @@ A frozen map source is replaced one round trip later.
 - **A semaphore per kind of work,** which the tester tried. It does not shrink, frozen peers hold its permits, and it splits the calls that could share a packet.
 - **A fixed silence before a second map source.** 2 s delays every fenced write behind a frozen monitor, and less is too little on a slow network.
 - **A longer backoff of failed passes.** It would delay each catch-up that waits for a starting peer. The window already bounds their rate.
+
+## On separate machines
+
+The question, which one machine cannot answer: do 1,020 nodes on 51 machines become writable within 60 s, grant a rack's lease, and return from a power loss of all machines under load without an operator?
