@@ -1,6 +1,6 @@
 #pragma once
 
-// The request with which a node has its missing blocks decoded by a node of another rack.
+// The requests with which a node has its missing blocks computed by another node.
 
 #include "protocol/reconciliation_protocol.h"
 
@@ -44,6 +44,24 @@ struct DecodePiecesRequest {
 
   ShardHeader header;
   BlockBatch batch;
+};
+
+// A blob of less than one row, which may be the content of the read copy of `key_hash`.
+struct CopiedBlob {
+  std::uint64_t key_hash = 0;  // See compute_long_key_hash.
+  BlobId id;
+};
+
+// From kFeatureVersion5. For each of up to kMaxRowsPerFetch blobs, the response has the block of
+// `slot` if the receiver has the content in memory, as the home of a read copy. The absence of a
+// block is no evidence, so no epoch fences the request.
+struct EncodeCopiesRequest {
+  static constexpr MethodId kMethod = MethodId::kEncodeCopies;
+  using Response = GetPiecesResponse;
+
+  SlotIndex slot = 0;
+  std::vector<CopiedBlob> blobs;
+  WorkClass work_class = WorkClass::kUrgent;
 };
 
 }  // namespace dodeca

@@ -93,6 +93,7 @@ enum class MethodId : std::uint16_t {
   // Read copies, from kFeatureVersion4.
   kGetCopy = 192,
   kPutCopy = 193,
+  kEncodeCopies = 194,  // From kFeatureVersion5.
 
   // Lost groups.
   kAcceptLoss = 200,

@@ -167,7 +167,8 @@ Inputs make_node_seeds() {
       ListWritesRequest{header, kSampleWriteId, UINT64_MAX},
       GetPiecesRequest{header, {{kSampleWriteId, 0, 1}}, 1},
       DecodePiecesRequest{header, {{header.shard.group, 1}, {{{kSampleWriteId, 8}, 0, 1}}}},
-      GetWritesRequest{header, {kSampleWriteId}}, GetSuccessorsRequest{header, {0, 1}},
+      EncodeCopiesRequest{1, {{1, kSampleWriteId}}}, GetWritesRequest{header, {kSampleWriteId}},
+      GetSuccessorsRequest{header, {0, 1}},
       ExchangeDigestsRequest{{}, NodeId{0}, {{header.shard, 1, 2}}}, GetMapRequest{},
       SurveyNodeRequest{},
       InstallMapRequest{{Buffer(serialize(map)), {}, map.header.placement_id}});

@@ -2,6 +2,7 @@
 
 #include "cluster/group_route.h"
 #include "map/id_ranges.h"
+#include "node/copies/copy_encoder.h"
 
 namespace dodeca {
 namespace {
@@ -27,6 +28,9 @@ CopyService::CopyService(const ServiceContext& node, std::size_t memory_bytes,
   }
   node_.register_client_handlers<GetCopyRequest, PutCopyRequest>(
       tasks_, [this](const auto& request) { return handle_request(request); });
+  node_.server.register_handler<EncodeCopiesRequest>(tasks_, [this](EncodeCopiesRequest request) {
+    return encode_copies(node_.connection.get_runtime(), table_, std::move(request));
+  });
 }
 
 Task<Result<GetCopyResponse>> CopyService::handle_request(const GetCopyRequest& request) {

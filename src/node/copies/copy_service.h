@@ -7,7 +7,7 @@
 
 namespace dodeca {
 
-// Makes a node the home of read copies. No other part of the node knows of them.
+// Makes a node the home of read copies.
 class CopyService {
  public:
   // Without a fast directory, it keeps the copies only in memory.

@@ -24,6 +24,11 @@ class CopyTable {
 
   // Counts as a use. The pointer is null after a miss, and valid until the next change.
   const Entry* find_copy(std::uint64_t key_hash);
+  // The same without a use.
+  const Entry* peek_copy(std::uint64_t key_hash) const {
+    const Entry* entry = entries_.find_value(key_hash);
+    return entry != nullptr && entry->key_hash == key_hash ? entry : nullptr;
+  }
   bool contains_key(std::uint64_t key_hash) const {
     return entries_.find_value(key_hash) != nullptr;
   }

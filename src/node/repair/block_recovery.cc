@@ -12,12 +12,6 @@
 namespace dodeca {
 namespace {
 
-// Longer than a client's hedge delay: nobody waits for most repairs, and a hedge adds load. It
-// grows with the latency of the other calls.
-constexpr Duration kHedgeDelay = 200ms;
-
-using RangeIndexes = std::vector<std::size_t>;
-
 Future<Result<GetPiecesResponse>> request_ranges(ClusterConnection& connection, Address address,
                                                  const ShardHeader& header, const BlockBatch& batch,
                                                  const RangeIndexes& indexes) {
@@ -29,26 +23,6 @@ Future<Result<GetPiecesResponse>> request_ranges(ClusterConnection& connection, 
     if (batch.is_rebuild) request.rebuild_bytes += range.get_byte_count();
   }
   return connection.get_rpc_client().call(address, request, PieceSource::kRequestTimeout);
-}
-
-Status validate_response(const BlockBatch& batch, const RangeIndexes& indexes, SlotIndex slot,
-                         const Result<GetPiecesResponse>& response) {
-  DODECA_RETURN_IF_ERROR(response);
-  if (response->blocks.size() != indexes.size()) {
-    return make_error(ErrorCode::kCorruption, "the response has range_count={}, expected {}",
-                      response->blocks.size(), indexes.size());
-  }
-  for (std::size_t position = 0; position < indexes.size(); ++position) {
-    const BlockRange& range = batch.ranges[indexes[position]];
-    for (const Block& block : response->blocks[position]) {
-      if (block.row - range.first_row >= range.row_count || !has_expected_size(range.blob, block)) {
-        return make_error(ErrorCode::kCorruption, "unexpected block with row={} size={}", block.row,
-                          block.data.size());
-      }
-    }
-    DODECA_RETURN_IF_ERROR(validate_blocks(range.blob.id, slot, response->blocks[position]));
-  }
-  return {};
 }
 
 RangeIndexes list_all_ranges(const BlockBatch& batch) {
@@ -164,8 +138,8 @@ class BlockRecovery {
   }
 
   Duration get_short_hedge_delay() const {
-    if (batch_.work_class == WorkClass::kUrgent) return kHedgeDelay;
-    return std::max(kHedgeDelay, replies_.get_expected_latency());
+    if (batch_.work_class == WorkClass::kUrgent) return kShortBatchHedgeDelay;
+    return std::max(kShortBatchHedgeDelay, replies_.get_expected_latency());
   }
 
   // If more calls are late than the spare holders can replace, this node's own link is slow.
@@ -193,7 +167,7 @@ class BlockRecovery {
     if (is_available && window_.is_slow(peer.node)) rank = Rank::kSlow;
     if (slot == batch_.shard.slot) rank = Rank::kSameSlot;
     if (!peer.is_up || connection_.get_rpc_client().get_unresponsive_duration(peer.address) >
-                           (is_long_ ? kMaxSilence : kHedgeDelay)) {
+                           (is_long_ ? kMaxSilence : kShortBatchHedgeDelay)) {
       rank = Rank::kUnresponsive;
     }
     // The source of a move is deleted after a skip, so it is awaited until it is lost.
@@ -365,6 +339,26 @@ std::vector<SlotIndex> list_source_slots(const BlockBatch& batch) {
   // The rotation spreads the blobs over all sources.
   std::ranges::rotate(slots, slots.begin() + batch.ranges[0].blob.id.random % slots.size());
   return slots;
+}
+
+Status validate_response(const BlockBatch& batch, const RangeIndexes& indexes, SlotIndex slot,
+                         const Result<GetPiecesResponse>& response) {
+  DODECA_RETURN_IF_ERROR(response);
+  if (response->blocks.size() != indexes.size()) {
+    return make_error(ErrorCode::kCorruption, "the response has range_count={}, expected {}",
+                      response->blocks.size(), indexes.size());
+  }
+  for (std::size_t position = 0; position < indexes.size(); ++position) {
+    const BlockRange& range = batch.ranges[indexes[position]];
+    for (const Block& block : response->blocks[position]) {
+      if (block.row - range.first_row >= range.row_count || !has_expected_size(range.blob, block)) {
+        return make_error(ErrorCode::kCorruption, "unexpected block with row={} size={}", block.row,
+                          block.data.size());
+      }
+    }
+    DODECA_RETURN_IF_ERROR(validate_blocks(range.blob.id, slot, response->blocks[position]));
+  }
+  return {};
 }
 
 BatchBlocks take_verified_blocks(const BlockBatch& batch, Result<GetPiecesResponse> response) {

@@ -24,6 +24,9 @@ inline constexpr Duration kSilenceCheckInterval = 200ms;
 // A node that has answered no ping for this long is frozen or unreachable.
 inline constexpr Duration kMaxSilence = 500ms;
 
+// Longer than a client's hedge delay: nobody waits for most repairs, and a hedge adds load. It
+// grows with the latency of the other calls.
+inline constexpr Duration kShortBatchHedgeDelay = 200ms;
 // A long batch normally waits long for each disk. So it hedges only if a peer is silent, or takes
 // at least this long, as it does with a stalled disk.
 inline constexpr Duration kLongBatchHedgeDelay = 2s;
@@ -34,6 +37,12 @@ std::vector<SlotIndex> list_source_slots(const BlockBatch& batch);
 
 // For each range of a batch, blocks that match the writer's checksums, by ascending row.
 using BatchBlocks = std::vector<Result<std::vector<Block>>>;
+
+using RangeIndexes = std::vector<std::size_t>;
+
+// Succeeds if `response` has only intact blocks of `slot` in the ranges of `batch` with `indexes`.
+Status validate_response(const BlockBatch& batch, const RangeIndexes& indexes, SlotIndex slot,
+                         const Result<GetPiecesResponse>& response);
 
 // Returns the blocks of batch.shard in `response`, or for each range the reason to reject it.
 BatchBlocks take_verified_blocks(const BlockBatch& batch, Result<GetPiecesResponse> response);

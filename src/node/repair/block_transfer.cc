@@ -3,6 +3,8 @@
 #include "codec/blob_encoder.h"
 #include "codec/layout.h"
 #include "map/slot_holders.h"
+#include "node/repair/batch_remainder.h"
+#include "node/repair/home_fetch.h"
 #include "node/repair/piece_decoder.h"
 #include "record/tail_key.h"
 #include "runtime/work_scheduler.h"
@@ -31,7 +33,9 @@ BlockRange take_range(const BlobReference& blob, std::span<const RowIndex>& rows
 Task<> BlockTransfer::add_write(const WriteRecord& record) {
   // The missing anchor of a staged head may have been freed, and then that head must fail.
   if (record.version && has_anchor(record)) return add_anchor(record);
-  return add_item({.write = {record.id, record.get_state()}}, record.blobs, 0);
+  return add_item(
+      {.write = {record.id, record.get_state()}, .copy_key_hash = find_copy_key_hash(record)},
+      record.blobs, 0);
 }
 
 // Needs no other holder, so an anchor is never lost.
@@ -159,15 +163,34 @@ Task<> BlockTransfer::start_batch() {
 
 Task<> BlockTransfer::fetch_batch(PendingBatch batch, RepairCause cause,
                                   RepairWindow::Reservation reservation) {
-  BatchBlocks blocks = co_await (cause == RepairCause::kMoveCopy
-                                     ? copy_batch(batch.blocks, reservation)
-                                     : decode_batch(context_, batch.blocks, reservation));
+  BatchBlocks blocks;
+  if (cause == RepairCause::kMoveCopy) {
+    blocks = co_await copy_batch(batch.blocks, reservation);
+  } else if (cause == RepairCause::kCatchUp && kind_ == TransferKind::kStoredWrites &&
+             !is_long_batch(batch.blocks)) {
+    blocks = co_await catch_up_batch(batch, reservation);
+  } else {
+    blocks = co_await decode_batch(context_, batch.blocks, reservation);
+  }
   TaskScope writes;
   for (std::size_t index = 0; index < blocks.size(); ++index) {
     writes.spawn(store_range(batch.blocks.ranges[index], std::move(blocks[index]), cause,
                              *batch.items[index]));
   }
   co_await writes.join_all();
+}
+
+// The writes of a catch-up are recent, so the homes still have most of the small ones.
+Task<BatchBlocks> BlockTransfer::catch_up_batch(const PendingBatch& batch,
+                                                RepairWindow::Reservation& reservation) {
+  std::vector<std::optional<std::uint64_t>> key_hashes;
+  for (const TransferItem* item : batch.items) key_hashes.push_back(item->copy_key_hash);
+  BatchBlocks blocks =
+      co_await fetch_blocks_from_homes(context_.connection, batch.blocks, key_hashes, reservation);
+  if (const BatchRemainder remainder(batch.blocks, blocks); !remainder.is_empty())
+    remainder.fill_blocks(co_await decode_batch(context_, remainder.get_batch(), reservation),
+                          blocks);
+  co_return blocks;
 }
 
 Task<BatchBlocks> BlockTransfer::copy_batch(const BlockBatch& batch,

@@ -19,6 +19,7 @@ struct TransferItem {
   WriteSummary write;                           // For an unlinked blob, its id and kStaged.
   Epoch begin_epoch = 0;                        // Of an unlinked blob.
   std::optional<PlacementHash> placement_hash;  // Likewise.
+  std::optional<std::uint64_t> copy_key_hash;   // See find_copy_key_hash.
   TimePoint start_time;
   Status status;
   bool is_complete = true;
@@ -59,6 +60,8 @@ class BlockTransfer {
   RowIndex get_max_batch_row_count() const;
   Task<> start_batch();
   Task<> fetch_batch(PendingBatch batch, RepairCause cause, RepairWindow::Reservation reservation);
+  Task<BatchBlocks> catch_up_batch(const PendingBatch& batch,
+                                   RepairWindow::Reservation& reservation);
   Task<BatchBlocks> copy_batch(const BlockBatch& batch,
                                const RepairWindow::Reservation& reservation);
   Task<> store_range(BlockRange range, Result<std::vector<Block>> blocks, RepairCause cause,

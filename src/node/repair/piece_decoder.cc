@@ -2,6 +2,7 @@
 
 #include "codec/layout.h"
 #include "common/rare_path.h"
+#include "node/repair/batch_remainder.h"
 #include "node/repair/decoder_calls.h"
 #include "runtime/work_scheduler.h"
 
@@ -86,20 +87,13 @@ Task<BatchBlocks> decode_batch(RepairContext& context, const BlockBatch& batch,
                             has_error_code(*response, ErrorCode::kOverloaded);
   BatchBlocks blocks = take_verified_blocks(batch, std::move(*response));
   if (is_congested) co_return blocks;
-  std::vector<std::size_t> incomplete_indexes;
-  BlockBatch remainder = batch;
-  remainder.ranges.clear();
-  for (std::size_t index = 0; index < blocks.size(); ++index) {
-    if (blocks[index] && blocks[index]->size() == batch.ranges[index].row_count) continue;
-    incomplete_indexes.push_back(index);
-    remainder.ranges.push_back(batch.ranges[index]);
-  }
-  if (incomplete_indexes.size() < blocks.size()) count_rare_path("another rack decodes a range");
-  if (incomplete_indexes.empty()) co_return blocks;
+  const BatchRemainder remainder(batch, blocks);
+  if (remainder.get_batch().ranges.size() < blocks.size())
+    count_rare_path("another rack decodes a range");
+  if (remainder.is_empty()) co_return blocks;
   count_rare_path("a repair decodes what its decoder has omitted");
-  BatchBlocks remaining_blocks = co_await decode_locally(context, remainder, reservation, is_short);
-  for (std::size_t position = 0; position < incomplete_indexes.size(); ++position)
-    blocks[incomplete_indexes[position]] = std::move(remaining_blocks[position]);
+  remainder.fill_blocks(
+      co_await decode_locally(context, remainder.get_batch(), reservation, is_short), blocks);
   co_return blocks;
 }
 

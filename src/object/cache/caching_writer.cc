@@ -9,8 +9,6 @@ namespace {
 
 // Each slice can keep a larger allocation alive.
 constexpr std::size_t kMaxSliceCount = 16;
-// For a home that keeps its copies in memory. It gets larger ones only after a read.
-constexpr std::uint64_t kMaxVolatileCopySize = 64 << 10;
 
 }  // namespace
 

@@ -26,12 +26,11 @@ ReadCopy encode_copy(const WriteRecord& record, BufferChain content) {
   return copy;
 }
 
-std::optional<VerifiedCopy> verify_copy(const ReadCopy& copy, const ObjectKey& key,
-                                        const Tag& tag) {
+std::optional<VerifiedCopy> decode_copy(const ReadCopy& copy) {
   if (compute_crc32c(copy.record.get_view()) != copy.record_checksum) return std::nullopt;
   Result<WriteRecord> record = deserialize<WriteRecord>(copy.record);
-  if (!record || record->key != key || !record->version || record->version->tag != tag ||
-      record->version->is_tombstone || !check_record_support(*record)) {
+  if (!record || !record->version || record->version->is_tombstone ||
+      !check_record_support(*record)) {
     return std::nullopt;
   }
   if (copy.content.empty()) return VerifiedCopy{std::move(*record)};
@@ -40,6 +39,14 @@ std::optional<VerifiedCopy> verify_copy(const ReadCopy& copy, const ObjectKey& k
     return std::nullopt;
   }
   return VerifiedCopy{std::move(*record), join_buffers(copy.content)};
+}
+
+std::optional<VerifiedCopy> verify_copy(const ReadCopy& copy, const ObjectKey& key,
+                                        const Tag& tag) {
+  std::optional<VerifiedCopy> decoded = decode_copy(copy);
+  if (decoded && (decoded->record.key != key || decoded->record.version->tag != tag))
+    decoded.reset();
+  return decoded;
 }
 
 }  // namespace dodeca
