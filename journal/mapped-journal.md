@@ -47,7 +47,8 @@ The mapping gives a trial or a benchmark on that file system their number of wri
 ## The limit of 16 KiB
 
 The earlier limit of 32 KiB held only while the commit interval was 8 ms or more, which a faster commit ends. Now the limit also holds while the node polls periodically,
-unless its disk seeks. Every eighth commit then syncs the segment, with the small batches before it, so no journal becomes half full.
+unless its disk seeks. Every eighth commit then syncs the segment, with the small batches before it, so the journals hardly fill. For loads of only small batches, each background sync
+draws the level of the next one between 1/8 and 1/2 of the ring, instead of half.
 
 ## What stands in the way of 1.4
 

@@ -47,7 +47,7 @@ Task<Result<bool>> SegmentAppender::append_batch(BufferChain bytes, bool should_
   // The next start would not find a batch in a directory that has left its path.
   DODECA_CO_RETURN_IF_ERROR(latch_fatal_error(files_.verify_directory()));
   size_ += batch_size;
-  if (journal_.is_half_full()) start_background_sync();
+  if (journal_.needs_release()) start_background_sync();
   if (get_remaining_size() <= segment_size_ / 4 && !next_file_ && creation_.empty()) {
     creation_.spawn(create_next_segment());
   }

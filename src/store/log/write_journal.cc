@@ -12,6 +12,8 @@ using EntryHeader = WriteJournal::EntryHeader;
 
 // A larger batch costs less with a sync of its segment than with a second copy.
 constexpr std::uint64_t kMaxBatchSize = 256 << 10;
+// Fewer bytes would not amortize a sync of their segment.
+constexpr std::uint64_t kMinReleasedSize = 128 << 10;
 // Bounds the memory of a recovery if the file has a wrong size.
 constexpr std::uint64_t kMaxFileSize = 64 << 20;
 constexpr std::size_t kHeaderCopyOffset = kPageSize / 2;
@@ -145,6 +147,14 @@ bool WriteJournal::accepts_batch(std::uint64_t size) const {
   const std::uint64_t entry_size = round_up_to_page(sizeof(EntryHeader) + size);
   return size <= kMaxBatchSize && entry_size <= capacity_ / 2 &&
          find_entry_position(entry_size) + entry_size <= tail_ + capacity_;
+}
+
+bool WriteJournal::needs_release() const {
+  // The nodes of one disk fill their rings at the same rate, and must not sync at the same time. So
+  // each release draws a new threshold, between 1/8 and 1/2 of the ring.
+  const std::uint64_t threshold =
+      capacity_ / 8 + mix_bits(nonce_ + tail_) % (capacity_ / 8 * 3 + 1);
+  return head_ - tail_ > std::min(std::max(threshold, kMinReleasedSize), capacity_ / 2);
 }
 
 FileWrite WriteJournal::prepare_entry(SegmentId segment, std::uint64_t offset,

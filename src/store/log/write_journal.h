@@ -45,7 +45,8 @@ class WriteJournal {
   std::uint64_t get_position() const { return head_; }
   // Frees the entries before `position`, whose segments must have been synced.
   void release_entries(std::uint64_t position) { tail_ = std::max(tail_, position); }
-  bool is_half_full() const { return head_ - tail_ > capacity_ / 2; }
+  // Whether the segments should be synced to make room.
+  bool needs_release() const;
 
   // The nonce is random and changes at each start. Neither an entry of an earlier process nor an
   // object's bytes can therefore pass for an entry.

@@ -67,6 +67,27 @@ TEST_F(WriteJournalTest, LosesNothingAtAnyPointOfTheRingWhileSyncsAreSlow) {
   }
 }
 
+TEST_F(WriteJournalTest, SyncsTheSegmentAtVaryingFillLevels) {
+  constexpr int kPageCount = 256;
+  options.capacity_bytes = 256 * kPageCount * kPageSize;
+  ASSERT_TRUE(restart_store());
+  put_writes(1);
+  std::set<int> entry_counts;
+  for (int round = 0; round < 10; ++round) {
+    int entry_count = 0;
+    for (bool is_synced = false; !is_synced; ++entry_count) {
+      const std::uint64_t sync_count = disk.get_counters().sync_count;
+      put_writes(1);
+      simulator.run_for(10ms);
+      is_synced = disk.get_counters().sync_count > sync_count + 1;
+      ASSERT_LE(entry_count, kPageCount / 2);
+    }
+    if (round > 0) entry_counts.insert(entry_count);
+  }
+  EXPECT_GE(*entry_counts.begin(), kPageCount / 8);
+  EXPECT_GE(entry_counts.size(), 5);
+}
+
 TEST_F(WriteJournalTest, RewritesThePagesOfAFailedSegmentSync) {
   put_writes(3);
   disk.get_options().sync_failure_probability = 1;
