@@ -6,6 +6,6 @@
 
 **Cause.** Some owners stored the abort's proposal, and the others refused it for lack of space. A part's upload finished that proposal. The abort's fallback, a plain deletion, then found the upload closed.
 
-**Fix.** The fallback succeeds if the upload's tombstone is that of an abort, as the ballot already did. It costs one read, only in that case.
+**Fix.** At first, the fallback succeeded if the upload's tombstone was that of an abort. The fallback is now [deleted](bug-L117-deleted-rule-still-expires.md#full-owners), so such an abort gets 507.
 
-**Test.** `AbortTest.SucceedsIfAnotherRequestFinishesTheProposalThatFullOwnersHaveRefused`.
+**Test.** `AbortTest.LeavesTheUploadOpenIfTheOwnersRefuseItsBallot`.

@@ -61,7 +61,7 @@ Both could succeed: the abort settled the key and then wrote its tombstone, whil
 
 **Cost.** An abort has three durable rounds instead of two, and leaves two registers until a checkpoint. On a contended key it competes like a completion.
 `ContendedUploadTest`, whose fake writers never yield, therefore checks the settlement now, and `AbortIsNotStarvedByConditionalWritesOfItsKey` the abort.
-Owners that are too full for the ballot get only the tombstone. The race then remains if they accept the ballot of a completion but not that of the abort.
+Owners that were too full for the ballot got only the tombstone, which left the race, until [L117](bug-L117-deleted-rule-still-expires.md#full-owners).
 
 **Tests.** In `InterruptedCompletionTest`: `PausedCompletionDiscardsNoLaterPart`, `PausedCompletionDiscardsNoListedPart` and `EitherAPaused*`. The random workload
 requires that a completion has the last acknowledged or listed version of each part, and follows no successful abort. Without the second listing, it reports 13 violations in 40 seeds. `test_multipart_races.py` races real gateways.

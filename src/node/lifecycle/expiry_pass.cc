@@ -147,13 +147,7 @@ Task<> ExpiryPass::expire_upload(ListEntry entry) {
   // The attributes of an upload never change, so the checks of its preparation suffice.
   const Result<WriteCondition> condition = co_await prepare_deletion(key, entry, find_expiration);
   if (!condition) co_return record_outcome(Failure(condition.error()));
-  Status status = co_await run_expiry_abort(context_, key, [this] { return confirm_rules(); });
-  // As in abort_upload, full owners need the space of the parts.
-  if (has_error_code(status, ErrorCode::kNoSpace)) {
-    status = co_await confirm_rules();
-    if (status) status = co_await objects_->delete_object(key);
-  }
-  record_outcome(status);
+  record_outcome(co_await run_expiry_abort(context_, key, [this] { return confirm_rules(); }));
 }
 
 Task<> ExpiryPass::expire_versions(std::vector<ListEntry> versions) {

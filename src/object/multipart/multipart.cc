@@ -2,8 +2,6 @@
 
 #include <set>
 
-#include "record/upload_tombstone.h"
-
 namespace dodeca {
 namespace {
 
@@ -22,10 +20,9 @@ std::vector<PartVersion> select_linked_parts(std::vector<PartVersion> parts,
   return parts;
 }
 
-Task<Status> close_open_upload(ObjectClient& client, ObjectKey upload_key,
-                               Requester* requester = nullptr) {
+Task<Status> close_open_upload(ObjectClient& client, ObjectKey upload_key) {
   DODECA_CO_RETURN_IF_ERROR(co_await client.get_record(upload_key));
-  co_return co_await client.delete_object(upload_key, {}, requester);
+  co_return co_await client.delete_object(upload_key);
 }
 
 Task<Result<AssembledObject>> repeat_completion(ObjectClient& client, ObjectKey upload_key) {
@@ -143,15 +140,7 @@ Task<Result<AssembledObject>> complete_upload(ObjectClient& client, ObjectKey up
 }
 
 Task<Status> abort_upload(ObjectClient& client, ObjectKey upload_key, Requester* requester) {
-  const Status status = co_await client.decide_abort(upload_key, requester);
-  if (!has_error_code(status, ErrorCode::kNoSpace)) co_return status;
-  // Full owners refuse the ballots of completions too, and they need the space of the parts.
-  const Status closing = co_await close_open_upload(client, upload_key, requester);
-  if (!has_error_code(closing, ErrorCode::kNotFound)) co_return closing;
-  // Some owners may have stored the proposal, which another request has then finished.
-  const auto version = co_await client.get_highest_version(upload_key);
-  DODECA_CO_RETURN_IF_ERROR(version);
-  co_return *version&& is_abort({.version = *version}) ? Status{} : closing;
+  return client.decide_abort(std::move(upload_key), requester);
 }
 
 }  // namespace dodeca

@@ -9,6 +9,9 @@ inline Task<Status> run_commit_round(ClusterConnection& connection, const GroupR
                                      RecordTransfer& transfer, WriteRecord record,
                                      ResponseObserver observe_response = {}) {
   PutWriteRequest request{.record = std::move(record)};
+  // A ballot follows a stage that the owners have admitted, or it closes an upload or another
+  // ballot. So a full owner admits it like a deletion.
+  request.is_key_stored = request.record.key.is_register();
   if (transfer.arrival_time) {
     request.request_age = connection.get_runtime().get_time() - *transfer.arrival_time;
   }

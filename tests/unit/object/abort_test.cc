@@ -7,43 +7,41 @@
 namespace dodeca {
 namespace {
 
-TEST(AbortTest, SucceedsIfFullOwnersRefuseToEndABallot) {
+TEST(AbortTest, RunsItsBallotOnOwnersThatRefuseNewKeys) {
   FakeCluster cluster;
   ObjectClient& client = *cluster.client;
   const ObjectKey upload_key =
       make_upload_key(kKey, cluster.run_task(client.create_upload(kKey, {})).value());
   cluster.insert_version(make_register_key(kKey, Register::kPromise), {});
-  int refusal_count = 0;
   for (FakeNode& node : cluster.nodes) {
     node.before_put_write = [&](const PutWriteRequest& request) {
       node.write_error.reset();
-      if (node.records.contains(request.record.key)) return;
+      if (request.is_key_stored || node.records.contains(request.record.key)) return;
       node.write_error = Error{ErrorCode::kNoSpace, "the node refuses new keys"};
-      ++refusal_count;
     };
   }
   EXPECT_THAT(cluster.run_task(abort_upload(client, upload_key)), Succeeds());
-  EXPECT_GT(refusal_count, 0);
+  EXPECT_NE(cluster.nodes[0].find_highest_version(make_register_key(kKey, Register::kAcceptance)),
+            nullptr);
   EXPECT_THAT(cluster.run_task(client.get_record(upload_key)), HasErrorCode(ErrorCode::kNotFound));
 }
 
-TEST(AbortTest, SucceedsIfAnotherRequestFinishesTheProposalThatFullOwnersHaveRefused) {
+// A tombstone without a ballot would exclude neither a completion nor a change of lifecycle rules.
+TEST(AbortTest, LeavesTheUploadOpenIfTheOwnersRefuseItsBallot) {
   FakeCluster cluster;
   ObjectClient& client = *cluster.client;
   const ObjectKey upload_key =
       make_upload_key(kKey, cluster.run_task(client.create_upload(kKey, {})).value());
-  WriteRecord tombstone =
-      make_upload_tombstone(cluster.run_task(client.get_record(upload_key)).value(), {1, 1}, 1);
-  mark_as_abort(tombstone);
   for (FakeNode& node : cluster.nodes) {
     node.before_put_write = [&](const PutWriteRequest& request) {
       node.write_error.reset();
-      if (request.record.key.kind != KeyKind::kAcceptance) return;
-      node.write_error = Error{ErrorCode::kNoSpace, "the node is full"};
-      for (FakeNode& owner : cluster.nodes) owner.merge_record(tombstone);
+      if (request.record.key.is_register())
+        node.write_error = Error{ErrorCode::kNoSpace, "the file system is full"};
     };
   }
-  EXPECT_THAT(cluster.run_task(abort_upload(client, upload_key)), Succeeds());
+  EXPECT_THAT(cluster.run_task(abort_upload(client, upload_key)),
+              HasErrorCode(ErrorCode::kNoSpace));
+  EXPECT_THAT(cluster.run_task(client.get_record(upload_key)), Succeeds());
 }
 
 // The second ballot may have adopted a proposal that the first one has missed.
