@@ -6,10 +6,10 @@
 
 **Fix.** A completion or abort that is over 250 ms old lists the parts within its ballot, and gets 503 if one is dated over 250 ms after its arrival. The writer of a part that this listing misses sees the ballot's promise.
 
-**Left.** This compares dates, so the 250 ms grow by the difference between the two gateways' cluster times. An exact order would need a queue per upload on the owners, which every part would have to enter.
-An abort that has already proposed, or that full owners force to skip its ballot, does not check.
+**Wrong clocks.** This compares dates, and with 6 of 12 nodes 5 s behind, two gateways had different medians, so a part was still dropped. The check now reads the clocks of all owners, and dates the
+arrival by the lowest median that any 10 of them can give. That is the fifth lowest clock, and an owner that does not answer counts as the lowest. An exact order would need a queue per upload on the owners, which every part would have to enter.
 
-**Test.** `DelayedClosingTest`. The **open** rest has the expected failure `test_delayed_abort_keeps_a_later_part_despite_clock_skew`, in which one gateway and 6 of 12 nodes are 5 s behind.
-A wrong clock of only one gateway, 5 s either way, dropped no part in 16 trials, because its cluster time is the owners' median.
+**Tests.** `DelayedClosingTest`, and `test_delayed_abort_keeps_a_later_part_despite_clock_skew`.
 
-**Cost.** One more listing of the parts for a completion or abort that is over 250 ms old.
+**Cost, counted.** A completion or abort that is over 250 ms old has one more listing of the parts, and one round to 12 owners, which waits at most 100 ms. If 5 owners are slow or silent, it gets 503
+until its last part is older than the error of those clocks.

@@ -6,6 +6,9 @@
 namespace dodeca {
 namespace {
 
+// A stalled owner delays read_earliest_date by this much.
+constexpr Duration kOptionalSampleTimeout = 100ms;
+
 Task<Result<WallTime>> run_clock_round(ClusterConnection& connection, const GroupRoute& route,
                                        TimePoint deadline) {
   ClockSamples samples(connection.get_runtime().get_time());
@@ -27,6 +30,12 @@ Task<Result<WallTime>> run_clock_round(ClusterConnection& connection, const Grou
   co_return samples.get_medians().first;
 }
 
+Task<> add_owner_time(ClusterConnection& connection, const Holder& owner, ClockSamples& samples) {
+  const auto response = co_await connection.get_rpc_client().call(
+      owner.address, GetWallTimeRequest{}, kOptionalSampleTimeout);
+  if (response) samples.add_time(owner.slot, response->time);
+}
+
 }  // namespace
 
 Task<Result<WallTime>> read_cluster_time(ClusterConnection& connection, ObjectKey key) {
@@ -34,6 +43,21 @@ Task<Result<WallTime>> read_cluster_time(ClusterConnection& connection, ObjectKe
   co_return co_await retry_while_fenced(connection, key, deadline, [&](const GroupRoute& route) {
     return run_clock_round(connection, route, deadline);
   });
+}
+
+Task<WallTime> read_earliest_date(ClusterConnection& connection, ObjectKey key, TimePoint time) {
+  const GroupRoute route = make_route(connection, key);
+  ClockSamples samples(connection.get_runtime().get_time());
+  TaskScope scope;
+  for (int slot = 0; slot < kSlotCount; ++slot) {
+    if (route.holders[slot].is_up)
+      scope.spawn(add_owner_time(connection, route.holders[slot], samples));
+  }
+  co_await scope.join_all();
+  const WallTime date = connection.get_clock().convert_time(time);
+  if (samples.get_count() == 0) co_return date;
+  // As in ClusterClock::add_samples, a slow round does not move the result.
+  co_return std::min(date, samples.get_lowest_median() - (samples.get_start_time() - time));
 }
 
 bool needs_cluster_time(ClusterConnection& connection) {

@@ -14,6 +14,10 @@ std::pair<WallTime, WallTime> ClockSamples::get_medians() const {
   return {times_[(times_.size() - 1) / 2], times_[times_.size() / 2]};
 }
 
+WallTime ClockSamples::get_lowest_median() const {
+  return times_[std::max((kWriteQuorum - 1) / 2 - (kSlotCount - get_count()), 0)];
+}
+
 // The age limits what a monitor with a wrong clock costs.
 bool ClusterClock::needs_samples() const {
   return !median_offset_ || is_local_clock_wrong() ||

@@ -19,6 +19,9 @@ class ClockSamples {
   TimePoint get_start_time() const { return start_time_; }
   // Returns the lower and the upper median. Requires: get_count() > 0.
   std::pair<WallTime, WallTime> get_medians() const;
+  // Returns the lowest median that a write quorum of these owners can give, whatever the clocks of
+  // those without a sample. Requires: get_count() > 0.
+  WallTime get_lowest_median() const;
 
  private:
   TimePoint start_time_;

@@ -6,7 +6,6 @@ import time
 import pytest
 
 from support.clock_offset import build_clock_library
-from support.known_bugs import check_known_bug, expect_known_bug
 from support.observed_cluster import ClusterFactory
 from support.restarts import restart_processes
 from support.s3_client import BUCKET, HttpClient, create_boto_client
@@ -15,7 +14,6 @@ SKEWED_NAMES = ["gw2", *(f"r{rack:02}n01" for rack in range(1, 7))]
 TRIAL_COUNT = 15  # The median of a gateway depends on which owners answer first.
 
 
-@expect_known_bug("L127", is_deterministic=False)
 def test_delayed_abort_keeps_a_later_part_despite_clock_skew(start_cluster: ClusterFactory) -> None:
     cluster = start_cluster("--monitors=1", "--groups=4", "--gateways=2", "--gateway-threads=1")
     cluster.create_objects()
@@ -42,7 +40,4 @@ def test_delayed_abort_keeps_a_later_part_despite_clock_skew(start_cluster: Clus
             cluster.control_processes("resume", "gw1")
             response = first.connection.getresponse()
             response.read()
-            check_known_bug(
-                (part_status, response.status) != (200, 204),
-                f"the abort of {target=} has dropped a part that arrived 1 s later",
-            )
+            assert (part_status, response.status) != (200, 204), target

@@ -1,5 +1,6 @@
 #include "object/multipart/later_part_check.h"
 
+#include "cluster/clock_round.h"
 #include "object/multipart/part_listing.h"
 #include "record/index_name.h"
 
@@ -13,7 +14,7 @@ Task<Status> check_no_later_part(Proposer& proposer, UploadId upload_id) {
   const Result<std::vector<PartVersion>> parts = co_await read_part_versions(
       proposer.context, make_upload_key(proposer.record.key, upload_id), {});
   DODECA_CO_RETURN_IF_ERROR(parts);
-  const WallTime max_date = connection.get_clock().convert_time(max_time);
+  const WallTime max_date = co_await read_earliest_date(connection, proposer.record.key, max_time);
   for (const PartVersion& part : *parts) {
     if (part.attributes.modification_time <= max_date) continue;
     co_return make_error(ErrorCode::kSuperseded,

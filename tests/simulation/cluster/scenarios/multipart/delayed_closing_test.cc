@@ -45,6 +45,39 @@ TEST_P(DelayedClosingTest, KeepsALaterPart) {
   EXPECT_TRUE(close_upload(upload, late_time));
 }
 
+TEST_P(DelayedClosingTest, KeepsALaterPartOfAGatewayThatFollowsTheSlowHalfOfTheClocks) {
+  Machine& slow_gateway = *cluster_.get_gateways()[0];
+  const auto write_next_part = [&](const ObjectKey& upload, std::uint32_t number) {
+    return cluster_.simulator.run_task(
+        *slow_gateway.process,
+        write_part(*slow_gateway.client, make_part_key(upload, number), number, 1000));
+  };
+  const auto shift_clocks = [&](int node_count, Duration change) {
+    for (int index = 0; index < node_count; ++index)
+      cluster_.get_nodes()[index]->process->shift_wall_clock(change);
+  };
+  const ObjectKey key = cluster_.make_key("key");
+  const ObjectKey upload =
+      make_upload_key(key, run_task(machine_.client->create_upload(key, {})).value());
+  ASSERT_TRUE(write_next_part(upload, 1));
+  cluster_.simulator.run_for(10s);
+  const TimePoint early_time = machine_.process->get_time();
+  cluster_.simulator.run_for(1s);
+  // Only this part samples the slow majority, so the closing request keeps the right time.
+  shift_clocks(kSlotCount, -5s);
+  ASSERT_TRUE(write_next_part(upload, 2));
+  shift_clocks(kSlotCount / 2 + 1, 5s);
+  EXPECT_TRUE(has_error_code(close_upload(upload, early_time), ErrorCode::kSuperseded));
+
+  // The clocks of one failure domain refuse nothing.
+  shift_clocks(kSlotCount, 5s);
+  shift_clocks(kSlotCount / 2 + 1, -5s);
+  shift_clocks(4, -1min);
+  const TimePoint late_time = machine_.process->get_time();
+  cluster_.simulator.run_for(1s);
+  EXPECT_TRUE(close_upload(upload, late_time));
+}
+
 INSTANTIATE_TEST_SUITE_P(Requests, DelayedClosingTest, testing::Bool());
 
 }  // namespace
