@@ -41,9 +41,15 @@ ObjectFixity make_object_fixity(const WriteRecord& record) {
 
 void FixityCollector::add_record(ShardId shard, const AuditedRecord& audited, WallTime time) {
   const WriteRecord& record = audited.record;
+  if (!record.version) {
+    groups_[shard.group].changing_keys.insert(record.key.kind == KeyKind::kVersion
+                                                  ? record.key
+                                                  : make_version_key(record.key, kNullVersionId));
+    return;
+  }
   const std::optional<ObjectKey> key =
       record.key.kind == KeyKind::kVersion ? record.key : find_version_key(record);
-  if (!record.version || !key) return;
+  if (!key) return;
   ObjectFixity& object = groups_[shard.group].objects[*key];
   if (record.version->tag > object.version.tag) object = make_object_fixity(record);
   if (record.version->tag != object.version.tag) return;
@@ -64,6 +70,12 @@ void FixityCollector::finish_shard(ShardId shard, bool has_failed) {
   if (has_failed) group.failed_slots.insert(shard.slot);
   if (++group.finished_count < kSlotCount) return;
   if (kSlotCount - group.failed_slots.size() < kReadQuorum) mark_group_incomplete(shard.group);
+  for (const ObjectKey& key : group.changing_keys) {
+    if (group.objects.contains(key)) continue;
+    ObjectFixity& object = deferred_objects_.emplace_back(make_head_key(key));
+    if (*key.version_id != kNullVersionId)
+      object.version.extension.modify_value().history_id = *key.version_id;
+  }
   for (auto& [key, object] : group.objects) {
     if (is_deleted(object.version)) continue;
     object.listing_slots = object.listing_slots | group.failed_slots;

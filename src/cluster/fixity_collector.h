@@ -41,6 +41,7 @@ class FixityCollector {
   explicit FixityCollector(std::function<void(const ObjectFixity&)> handle_object)
       : handle_object_(std::move(handle_object)) {}
 
+  // A record without a version names a key that was being written.
   void add_record(ShardId shard, const AuditedRecord& audited, WallTime time);
   void finish_shard(ShardId shard, bool has_failed);
   // Returns an object with tails, or one that was written while its group was being audited. The
@@ -56,6 +57,7 @@ class FixityCollector {
  private:
   struct Group {
     std::map<ObjectKey, ObjectFixity> objects;
+    std::set<ObjectKey> changing_keys;  // An owner may have missed their versions.
     int finished_count = 0;
     SlotSet failed_slots;
   };

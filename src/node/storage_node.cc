@@ -65,7 +65,7 @@ class StorageNodeImplementation : public StorageNode {
         reconciler_(connection_, *store_, table_, puller_, repairer_),
         collector_(connection_, *store_, table_, puller_),
         stage_collector_(connection_, *store_, table_),
-        service_context_{*server_, connection_, *store_, table_, key_histories_},
+        service_context_{*server_, connection_, *store_, table_, key_histories_, audit_watches_},
         write_service_(service_context_, puller_, repairer_),
         read_service_(service_context_),
         copy_service_(service_context_, options.copy_cache_bytes,
@@ -178,6 +178,7 @@ class StorageNodeImplementation : public StorageNode {
   GarbageCollector collector_;
   StageCollector stage_collector_;
   KeyHistoryTable key_histories_;
+  AuditWatchList audit_watches_;
   ServiceContext service_context_;
   WriteService write_service_;
   ReadService read_service_;

@@ -45,6 +45,13 @@ Task<Result<AuditResponse>> AuditService::handle_request(AuditRequest request) {
                          to_integer(id.group), id.slot);
   }
   const Epoch ownership_epoch = (*shard)->ownership_epoch;
+  // The command of release 0.4 expects a version in each record.
+  std::optional<std::uint64_t> watch_id;
+  if (request.lists_objects &&
+      node_.connection.get_map()->header.feature_version >= kFeatureVersion5) {
+    watch_id = node_.audit_watches.begin_page(id.group, request.cursor,
+                                              node_.connection.get_runtime().get_time());
+  }
   Result<bool> has_all_sources = true;
   if (!request.cursor) has_all_sources = co_await pull_for_audit(request);
   DODECA_CO_RETURN_IF_ERROR(has_all_sources);
@@ -52,6 +59,7 @@ Task<Result<AuditResponse>> AuditService::handle_request(AuditRequest request) {
       node_.connection.get_runtime(), node_.store, id, request.cursor.value_or(WriteId{}),
       kAuditArrivalTimeout, request.lists_objects);
   if (response) {
+    if (watch_id) node_.audit_watches.finish_page(*watch_id, *response);
     response->has_missing_sources = !*has_all_sources;
     for (ObjectKey& key : response->damaged_keys)
       key = resolve_reported_key(*node_.connection.get_map(), key);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/services/audit_watch_list.h"
 #include "node/services/key_history_table.h"
 #include "node/shard_table.h"
 #include "rpc/handler_registration.h"
@@ -44,6 +45,7 @@ struct ServiceContext {
   Store& store;
   ShardTable& table;
   KeyHistoryTable& key_histories;
+  AuditWatchList& audit_watches;
 };
 
 }  // namespace dodeca

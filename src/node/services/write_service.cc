@@ -146,6 +146,7 @@ Status WriteService::submit_write(PutWriteRequest&& request, Result<WriteLookup>
   }
   if (commit) DODECA_RETURN_IF_ERROR(node_.key_histories.admit_commit(*commit));
   puller_.observe_write(request.record);
+  node_.audit_watches.observe_write(request.header.shard.group, request.record);
   response.is_free_of_stages = !lookup->may_lack_stages;
   const bool is_notice = request.record.is_saved && !request.is_write_back;
   WriteOptions options{.sync = is_notice ? SyncPolicy::kDeferred : SyncPolicy::kImmediate};

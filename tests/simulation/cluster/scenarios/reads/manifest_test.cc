@@ -54,5 +54,39 @@ TEST(ManifestTest, CountsNoDamagedPieceThatIsRepairedDuringTheAudit) {
   EXPECT_EQ(object_count_by_piece_count, (std::map<int, int>{{11, kObjectCount}}));
 }
 
+// The upload has a lower write id than all other objects, and the version that it replaces a
+// higher.
+TEST(ManifestTest, ListsAKeyThatALongUploadOverwritesDuringTheAudit) {
+  constexpr int kObjectCount = 600;  // More than one page.
+  ScriptedCluster cluster({.group_count = 1});
+  Machine& gateway = *cluster.get_gateways()[0];
+  const auto writer = gateway.client->begin_write(cluster.make_key("overwritten"));
+  ASSERT_TRUE(cluster.simulator.run_task(*gateway.process, writer->append(Buffer("content"))));
+  cluster.simulator.run_for(1s);
+  for (int index = 0; index < kObjectCount; ++index)
+    ASSERT_TRUE(cluster.put_object(std::to_string(index), 100));
+  ASSERT_TRUE(cluster.put_object("overwritten", 100));
+
+  std::set<std::string> names;
+  FixityCollector collector([&](const ObjectFixity& object) { names.insert(object.key.name); });
+  Machine& machine = cluster.get_operator();
+  bool is_finished = false;
+  const auto run_audit = [&]() -> Task<> {
+    EXPECT_TRUE(co_await audit_cluster(*machine.connection, {.fixity = &collector}));
+    is_finished = true;
+  };
+  machine.process->spawn(run_audit());
+  // The owners finish the first page, and get the request of the second after the commit.
+  cluster.simulator.run_for(1ms);
+  cluster.set_paused(machine, true);
+  cluster.simulator.run_for(2s);
+  ASSERT_FALSE(is_finished);
+  ASSERT_TRUE(cluster.simulator.run_task(*gateway.process, writer->commit({})));
+  cluster.simulator.run_for(1s);
+  cluster.set_paused(machine, false);
+  ASSERT_TRUE(cluster.wait_until([&] { return is_finished; }, 60s));
+  EXPECT_EQ(names.size(), kObjectCount + 1);
+}
+
 }  // namespace
 }  // namespace dodeca
