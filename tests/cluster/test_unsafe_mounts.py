@@ -16,6 +16,11 @@ MOUNT_OVERLAY = (
     f"{MOUNT_EXT4}; cd disk; mkdir lower upper work; "
     "mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work{} overlay ../disk; cd .."
 )
+# Replaces /sys/dev/block by a mock, in which the device of "disk" is {0}.
+MOCK_DEVICE = (
+    f"{MOUNT_EXT4}; mkdir -p block zram0 ram1p1 dm-0/slaves; ln -s ../../ram1p1 dm-0/slaves; "
+    'ln -s "$PWD/{0}" "block/$(mountpoint -d disk)"; mount --bind block /sys/dev/block'
+)
 # Each has a script that mounts the directory "disk", and the expected text of the refusal.
 MOUNTS = {
     "ext4": (MOUNT_EXT4, None),
@@ -23,6 +28,8 @@ MOUNTS = {
     "overlay": (MOUNT_OVERLAY.format(""), None),
     "tmpfs": ("mount -t tmpfs tmpfs disk", "is on tmpfs"),
     "ramfs": ("mount -t ramfs ramfs disk", "is on ramfs"),
+    "zram": (MOCK_DEVICE.format("zram0"), "is on the RAM disk zram0"),
+    "volume-on-ram-disk": (MOCK_DEVICE.format("dm-0"), "is on the RAM disk ram1p1"),
     "nobarrier": (f"{MAKE_EXT4}; mount -o loop,nobarrier image disk", "option nobarrier"),
     "barrier=0": (f"{MAKE_EXT4}; mount -o loop,barrier=0 image disk", "option nobarrier"),
     "nobarrier-in-superblock": (

@@ -28,12 +28,26 @@ std::set<std::string> read_words(const std::filesystem::path& path) {
   return {std::istream_iterator<std::string>(file), {}};
 }
 
+std::filesystem::path get_device_link(const struct statx& attributes) {
+  return fmt::format("/sys/dev/block/{}:{}", attributes.stx_dev_major, attributes.stx_dev_minor);
+}
+
 // Returns the empty path if the file is on no block device.
 std::filesystem::path find_device_name(const struct statx& attributes) {
-  const std::string link =
-      fmt::format("/sys/dev/block/{}:{}", attributes.stx_dev_major, attributes.stx_dev_minor);
   std::error_code error;
-  return std::filesystem::read_symlink(link, error).filename();
+  return std::filesystem::read_symlink(get_device_link(attributes), error).filename();
+}
+
+// Returns the name of a RAM disk that holds `device`, a directory of sysfs, or a part of it.
+std::optional<std::string> find_ram_disk(const std::filesystem::path& device) {
+  std::error_code error;
+  // The name of a partition begins with that of its disk.
+  const std::string name = std::filesystem::canonical(device, error).filename();
+  if (name.starts_with("ram") || name.starts_with("zram")) return name;
+  for (const auto& entry : std::filesystem::directory_iterator(device / "slaves", error)) {
+    if (auto lower_name = find_ram_disk(entry.path())) return lower_name;
+  }
+  return std::nullopt;
 }
 
 bool is_ext4_without_journal(const struct statx& attributes) {
@@ -99,6 +113,8 @@ Status check_sync_durability(const std::filesystem::path& directory) {
     return refuse_directory(file_system.f_type == TMPFS_MAGIC ? "tmpfs" : "ramfs",
                             "use a directory on a disk");
   }
+  if (const std::optional<std::string> name = find_ram_disk(get_device_link(attributes)))
+    return refuse_directory(fmt::format("the RAM disk {}", *name), "use a directory on a disk");
   const bool is_ext4 = file_system.f_type == EXT4_SUPER_MAGIC;
   const std::filesystem::path device_name = find_device_name(attributes);
   // The inode of a removed file can still claim the blocks of a synced one, which e2fsck destroys.
