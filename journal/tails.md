@@ -31,7 +31,7 @@ takes one more round. Space returns minutes later, and not while an owner of the
 ## Checks
 
 Writing the proof showed that one round of the poll is not enough: a late head can restore the anchor on the owners that have answered, from those that have not.
-Spin finds that trace with `WITHOUT_SECOND_ROUND`. No simulation reaches it, nor the rule on former owners, which the model also lacks.
+Spin finds that trace with `WITHOUT_SECOND_ROUND`. No simulation reaches it, nor the rule on former owners, which the model also lacks. `AnchorCheckTest` scripts the owners' answers for both, and fails without either.
 
 Over 200 random seeds with `TailWorkload` had no violation. Each row below removes one rule from the code.
 
