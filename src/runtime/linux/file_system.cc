@@ -42,7 +42,7 @@ std::filesystem::path find_device_name(const struct statx& attributes) {
 std::optional<std::string> find_ram_disk(const std::filesystem::path& device) {
   std::error_code error;
   // The name of a partition begins with that of its disk.
-  const std::string name = std::filesystem::canonical(device, error).filename();
+  std::string name = std::filesystem::canonical(device, error).filename();
   if (name.starts_with("ram") || name.starts_with("zram")) return name;
   for (const auto& entry : std::filesystem::directory_iterator(device / "slaves", error)) {
     if (auto lower_name = find_ram_disk(entry.path())) return lower_name;
