@@ -9,7 +9,7 @@
 | With 400 linked copies of an object, moving 7.5 MiB read 3 GiB | The read-back verified a blob once per link. The transfer also fetched it once per link, while its first batch was in flight | The read-back lists a linked blob once. A scan waits for its batches before it adds a blob again | 26 MiB |
 | A leased node decoded all 20 MiB of a bucket that was renamed by copies | It dropped the deleted bucket before it had pulled the tails that link its blobs | The drop waits for the catch-up | 0 MiB |
 | The same after a partition | The first fix waited only for shards that had not synced since the start | It also waits while the node is down in the map | |
-| The same for an object that is copied, and deleted in a later range of 71 minutes of the hash tree | A pull takes the latest range first, so the tombstone precedes the tail | Open | |
+| The same for an object that is copied, and deleted in a later range of 71 minutes of the hash tree | A pull takes the latest range first, so the tombstone precedes the tail | A pull stores the tombstones of blobs from 1 MiB last, like those of uploads | |
 
 **Tests.** `WastedRepairTest` has one case per row, and each failed without its fix. `test_move_reads_a_linked_piece_once` checks the third on processes.
 
@@ -27,3 +27,5 @@
 - A source reads for a stale request that it refused before. A batch with one absent block is still discarded after a fence.
 - The read-back keeps one set entry per linked blob of a shard.
 - A node that is catching up keeps the records of a deleted bucket for up to 10 minutes longer, unless it is full.
+- A pull looks up the key of each saved tombstone, and fetches that of a large object twice, besides listing the leaf of that object. If the source of a copy is overwritten instead of deleted, the pull can
+  still free its piece first, and then decodes it once. Deferring overwrites would let an upload's tombstone precede its completion.

@@ -39,6 +39,17 @@ bool has_saved_successor(Store& store, ShardId shard, const WriteRecord& record)
          (*saved)->record.version->tag > record.version->tag;
 }
 
+// Returns whether `record` is a tombstone that frees a blob which is large enough for a linked
+// copy.
+bool frees_large_blob(Store& store, ShardId shard, const WriteRecord& record) {
+  constexpr std::uint64_t kMinBlobSize = 1 << 20;
+  if (!record.is_saved || !record.version || !record.version->is_tombstone) return false;
+  const auto stored = store.find_highest_version(shard, record.key);
+  return stored && *stored &&
+         std::ranges::any_of((*stored)->record.blobs,
+                             [](const BlobReference& blob) { return blob.size >= kMinBlobSize; });
+}
+
 const RangeSummary* find_summary(const std::vector<RangeSummary>& summaries, SummaryRange range) {
   const auto entry = std::ranges::lower_bound(summaries, range, {}, &RangeSummary::range);
   return entry != summaries.end() && entry->range == range ? &*entry : nullptr;
@@ -395,11 +406,16 @@ Task<Status> RecordPuller::pull_successors(ShardId shard, const Source& source,
 
 Task<Status> RecordPuller::store_records(ShardId shard, const Source& source,
                                          std::vector<WriteRecord> records) {
+  // A full node may need the space for the other records.
+  const bool defers_deletions = source.deferred_ids != nullptr && !store_.get_usage().is_full;
+  std::set<WriteId> large_deletion_ids;
   // A slow source still has versions that this owner has freed. Each would cost a commit.
   const std::set<WriteId> freed_ids = co_await store_.run_lookups([&] {
     std::set<WriteId> ids;
     for (const WriteRecord& record : records) {
       store_.look_up_write_effects(shard, record);
+      if (defers_deletions && frees_large_blob(store_, shard, record))
+        large_deletion_ids.insert(record.id);
       if (source.options.skips_recent_commits &&
           recent_commits_.contains_write(record.id, connection_.get_runtime().get_time()) &&
           has_saved_successor(store_, shard, record)) {
@@ -413,7 +429,8 @@ Task<Status> RecordPuller::store_records(ShardId shard, const Source& source,
   TaskScope writes;
   for (WriteRecord& record : records) {
     DODECA_CO_RETURN_IF_ERROR(validate_record(*connection_.get_map(), shard.group, record));
-    if (source.deferred_ids != nullptr && closes_upload(record)) {
+    if (source.deferred_ids != nullptr &&
+        (closes_upload(record) || large_deletion_ids.contains(record.id))) {
       source.deferred_ids->push_back(record.id);
     } else {
       writes.spawn(store_write(shard, source, std::move(record), status));

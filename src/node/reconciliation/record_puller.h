@@ -94,7 +94,7 @@ class RecordPuller {
     ShardHeader header;
     std::uint64_t root_hash = 0;
     PullOptions options;
-    // Collects the tombstones of uploads, which free the parts that another record may still link.
+    // Collects the tombstones of uploads and large objects, whose blobs another record may link.
     std::vector<WriteId>* deferred_ids = nullptr;
     std::uint64_t fenced_hash = 0;
     SlotSet synced_slots;  // The synced owners with this root hash.

@@ -4,7 +4,6 @@
 #include "object/tails/linked_copy.h"
 #include "record/summary_tree.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -145,8 +144,7 @@ TEST_F(WastedRepairTest, RestartedNodeKeepsTheLinkedPiecesOfADeletedObject) {
   cluster_.simulator.run_for(5s);
   cluster_.start_machine(node_);
   ASSERT_TRUE(cluster_.call_leader(ReleaseMaintenanceRequest{{.nodes = {node_.name}}}));
-  const std::uint64_t byte_count = measure_catch_up_bytes();
-  EXPECT_KNOWN_BUG("H104", byte_count < kPieceSize);
+  EXPECT_LT(measure_catch_up_bytes(), kPieceSize);
 }
 
 }  // namespace
