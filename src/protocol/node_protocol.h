@@ -35,6 +35,9 @@ struct PutBlocksRequest {
   // The blocks restore a superseded version, so the owner keeps them only while they are read.
   bool is_superseded = false;
   std::optional<PlacementHash> placement_hash;  // Of the key, which selects the child of a split.
+  // Only from a re-encoding: the bytes of the owner's piece from these blocks on. The owner refuses
+  // them with kNoSpace if clients may need that space.
+  std::uint64_t reencoded_size = 0;
 };
 
 // The result of the repair that a writer has asked for, if pieces are still missing.

@@ -144,7 +144,8 @@ StoreUsage SegmentStore::get_usage() const {
           budget.get_limit(SpaceClass::kClientBlocks),
           context_.slow_tier ? context_.get_log_directory_bytes() : 0,
           context_.file_system_free_bytes,
-          is_full ? context_.runtime.get_time() - last_room_time_ : Duration()};
+          is_full ? context_.runtime.get_time() - last_room_time_ : Duration(),
+          context_.budget.get_index_margin()};
 }
 
 Status SegmentStore::check_disk() {

@@ -35,6 +35,9 @@ struct StoreUsage {
   std::uint64_t fast_used_bytes = 0;  // The part of used_bytes in the fast directory.
   std::uint64_t file_system_free_bytes = 0;
   Duration full_duration{};  // For how long is_full has been set, and no upload has advanced.
+  // Client blocks are refused unless the file system of the index has this free, beside the
+  // reserve.
+  std::uint64_t index_margin_bytes = 0;
 
   std::uint64_t get_live_bytes() const { return used_bytes - reclaimable_bytes; }
 };

@@ -5,6 +5,7 @@
 #include "map/availability.h"
 #include "map/key_description.h"
 #include "map/settings.h"
+#include "node/services/reencoding_space.h"
 #include "object/tails/reencoding.h"
 #include "record/tag_revision.h"
 
@@ -46,7 +47,14 @@ bool Reencoder::is_cluster_ready(GroupId group) const {
   return map->header.feature_version >= kFeatureVersion4 && table_.is_owner({group, 0}) &&
          map->header.rebalance_state == RebalanceState::kIdle &&
          get_available_slots(*map, group) == SlotSet::make_full() &&
-         usage.used_bytes < usage.capacity_bytes / 5 * 4;
+         usage.used_bytes < get_reencoding_limit(usage);
+}
+
+// The owners reserve space for one tail at a time, so this checks the node's share of all of them.
+Status Reencoder::check_space(const WriteRecord& record) const {
+  const std::uint64_t size = record.get_object_size() / kDataSlotCount *
+                             store_.list_shards().size() / connection_.get_map()->groups.size();
+  return ReencodingSpace().reserve_bytes(record.id, size, store_.get_usage(), {});
 }
 
 Task<> Reencoder::advance_cursor(ShardId shard, Cursor& cursor) {
@@ -82,12 +90,19 @@ Task<bool> Reencoder::process_write(ShardId shard, WriteId id) {
     limiter_.set_rate(parse_settings(connection_.get_map()->header).reencode_bytes_per_second);
     return limiter_.acquire_bytes(size);
   }};
-  const Result<Version> version = co_await reencode_object(connection_, record, options);
+  Result<Version> version = check_space(record).map([] { return Version(); });
+  if (version) version = co_await reencode_object(connection_, record, options);
   const std::string name = describe_key(*connection_.get_map(), record.key);
   if (version) {
     log_info("re-encoded key={:?} size={}", name, record.get_object_size());
   } else if (version.error().code != ErrorCode::kNotFound) {
     log_warning("key={:?} keeps its layout for now: {}", name, version.error().message);
+    // Nodes that have refused each other must not begin together again.
+    if (version.error().code == ErrorCode::kNoSpace) {
+      Runtime& runtime = connection_.get_runtime();
+      const Duration timeout = ReencodingSpace::kReservationTimeout;
+      co_await runtime.sleep_for(timeout + Duration(runtime.generate_random() % timeout.count()));
+    }
     co_return false;
   }
   co_return true;

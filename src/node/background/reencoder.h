@@ -24,6 +24,7 @@ class Reencoder {
   // Returns whether the write needs no further attempt.
   Task<bool> process_write(ShardId shard, WriteId id);
   bool is_cluster_ready(GroupId group) const;
+  Status check_space(const WriteRecord& record) const;
 
   ClusterConnection& connection_;
   Store& store_;

@@ -16,7 +16,7 @@ constexpr std::uint64_t kSlowShareDivisor = 4;
 // These are of the quota of the fast directory.
 constexpr std::uint64_t kFastShareDivisor = 2;
 constexpr std::uint64_t kMaxIndexShareDivisor = 64;
-// Stays free for the store's next writes. It also covers the indexes.
+// Stays free for the store's reserve and its next writes. It also covers the indexes of the copies.
 constexpr std::uint64_t kFastMarginDivisor = 6;
 
 std::uint64_t subtract_or_zero(std::uint64_t minuend, std::uint64_t subtrahend) {
@@ -87,8 +87,9 @@ Task<> CopyStore::adjust_capacities() {
     slow_log_.set_capacity(subtract_or_zero(slow_room, reserve_bytes) / kSlowShareDivisor);
 
     const std::uint64_t fast_quota = options_.fast_capacity_bytes;
-    const std::uint64_t fast_room = std::min(subtract_or_zero(fast_quota, usage.fast_used_bytes),
-                                             fast_free_bytes + get_fast_bytes());
+    const std::uint64_t fast_room =
+        std::min(subtract_or_zero(fast_quota, usage.fast_used_bytes),
+                 subtract_or_zero(fast_free_bytes + get_fast_bytes(), usage.index_margin_bytes));
     const std::uint64_t max_fast_bytes = fast_quota / kFastShareDivisor;
     fast_log_.set_capacity(
         std::min(max_fast_bytes, subtract_or_zero(fast_room, fast_quota / kFastMarginDivisor)));

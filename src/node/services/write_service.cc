@@ -67,6 +67,11 @@ Task<Result<EmptyResponse>> WriteService::handle_request(PutBlocksRequest reques
   DODECA_CO_RETURN_IF_ERROR(
       check_write_horizon(*node_.connection.get_map(), id.group, request.begin_epoch));
   DODECA_CO_RETURN_IF_ERROR(validate_blocks(request.blob, id.slot, request.blocks));
+  if (request.reencoded_size > 0) {
+    DODECA_CO_RETURN_IF_ERROR(reencoding_space_.reserve_bytes(
+        request.blob, request.reencoded_size, node_.store.get_usage(),
+        node_.connection.get_runtime().get_time()));
+  }
   // A short block ends its blob, so no later blocks can share its sync.
   const bool may_continue =
       !request.blocks.empty() && request.blocks.back().data.size() == kMaxBlockSize;

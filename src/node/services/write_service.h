@@ -2,6 +2,7 @@
 
 #include "node/reconciliation/record_puller.h"
 #include "node/repair/piece_repairer.h"
+#include "node/services/reencoding_space.h"
 #include "node/services/service_context.h"
 
 namespace dodeca {
@@ -53,6 +54,7 @@ class WriteService {
   const ServiceContext node_;
   RecordPuller& puller_;
   PieceRepairer& repairer_;
+  ReencodingSpace reencoding_space_;
   std::vector<PendingWrite> pending_writes_;  // In the order of their submission.
   Notifier write_submitted_;
   TaskScope tasks_;

@@ -65,6 +65,7 @@ void BlobUpload::start_sender() {
 Task<> BlobUpload::stream_batches() {
   if (!incomplete_slots_) {
     incomplete_slots_ = std::make_shared<SlotSet>();
+    if (is_reencoding()) space_status_ = std::make_shared<Status>();
     scope_.spawn(backfill_replaced_owners());
   }
   WriteFlowControl& flow = connection_.get_write_flow_control();
@@ -109,7 +110,7 @@ Task<> BlobUpload::upload_batch(BlocksBySlot batch) {
     const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
     status = co_await retry_while_fenced(connection_, record_.key, deadline, run_attempt);
   } while (is_fenced && has_reachable_write_quorum(connection_, record_.key, SlotSet::make_full()));
-  if (status_) status_ = status;
+  if (status_) status_ = status && space_status_ ? *space_status_ : status;
   --running_batch_count_;
   progressed_.notify_all();
 }
@@ -120,6 +121,9 @@ Task<Status> BlobUpload::run_batch_round(const GroupRoute& route, const BlocksBy
   const WriteCharge charge = compute_write_charge(WriteLane::kStreamed, batch.front());
   RoundOptions options = make_write_round_options(connection_, route, charge.lane);
   *incomplete_slots_ = *incomplete_slots_ | (SlotSet::make_full() - options.initial_slots);
+  const std::uint64_t earlier_size = std::min(batch.front().front().row * kRowSize, expected_size_);
+  const std::uint64_t reencoded_size =
+      is_reencoding() ? (expected_size_ - earlier_size) / kDataSlotCount : 0;
   const auto send = [&](HolderIndex slot) {
     const NodeId node = route.holders[slot].node;
     const Epoch start_epoch = connection_.get_map()->get_node(node).start_epoch;
@@ -135,10 +139,14 @@ Task<Status> BlobUpload::run_batch_round(const GroupRoute& route, const BlocksBy
                                    record_.begin_epoch,
                                    batch[slot],
                                    false,
-                                   compute_placement_hash(record_.key)};
+                                   compute_placement_hash(record_.key),
+                                   reencoded_size};
     flow.prepare_call(route.holders[slot], request, charge,
                       flow.scale_timeout(kMinWriteRequestTimeout))
-        .set_callback([slots = incomplete_slots_, slot, call](Result<EmptyResponse> reply) {
+        .set_callback([slots = incomplete_slots_, space_status = space_status_, slot,
+                       call](Result<EmptyResponse> reply) {
+          if (space_status && has_error_code(reply, ErrorCode::kNoSpace))
+            *space_status = Failure(reply.error());
           if (!reply) slots->insert(slot);
           if (!reply) call->node = kNoNode;
           call->has_succeeded = reply.has_value();

@@ -2,6 +2,7 @@
 
 #include "codec/blob_encoder.h"
 #include "object/rounds/record_round.h"
+#include "record/tail_key.h"
 
 namespace dodeca {
 
@@ -40,6 +41,8 @@ class BlobUpload {
   };
   using BatchCalls = std::array<std::shared_ptr<BatchCall>, kSlotCount>;
 
+  // Only a re-encoding streams the bytes of a tail.
+  bool is_reencoding() const { return record_.key.bucket == kTailBucket; }
   bool has_room() const;
   bool has_batch_to_stream() const;
   void start_sender();
@@ -57,6 +60,8 @@ class BlobUpload {
   bool is_appending_ = false;  // `append` has bytes that the encoder has not taken.
   // Those that have missed a batch. Shared with the callbacks, which outlive their rounds.
   std::shared_ptr<SlotSet> incomplete_slots_;
+  // Only of a re-encoding. One refusal ends it, because that owner would repair its piece later.
+  std::shared_ptr<Status> space_status_;
   int running_batch_count_ = 0;
   Notifier progressed_;              // A batch has started or finished.
   std::uint64_t streamed_size_ = 0;  // Of the batches that have been started.

@@ -50,8 +50,7 @@ class SpaceBudget {
     const int part_count = static_cast<int>(space_class);
     const std::uint64_t margin = get_reserve() / 6 * part_count;
     if (space_class > SpaceClass::kMetadata) {
-      // Deletions grow the index until its own compaction has merged them with what they remove.
-      const std::uint64_t total_margin = margin + std::min(index_size_ / 2, capacity_bytes_ / 4);
+      const std::uint64_t total_margin = margin + get_index_growth();
       return std::min(capacity_bytes_ - total_margin,
                       subtract_from_file_system(total_margin + get_index_compaction_size()));
     }
@@ -59,6 +58,10 @@ class SpaceBudget {
     // If another program has taken the reserve, records without blocks use that of the file.
     const std::uint64_t file_margin = std::min(margin, reserve_file_bytes_ / 4 * (part_count - 1));
     return std::min(quota_bytes_ - margin, subtract_from_file_system(file_margin));
+  }
+  // The free space that client blocks need for the index, beside the reserve.
+  std::uint64_t get_index_margin() const {
+    return get_index_growth() + get_index_compaction_size();
   }
   // The limit for a record without blocks that the quota never refuses.
   std::uint64_t get_file_system_limit(SpaceClass space_class = SpaceClass::kDeletion) const {
@@ -128,6 +131,8 @@ class SpaceBudget {
   std::uint64_t subtract_from_file_system(std::uint64_t margin) const {
     return file_system_bytes_ - std::min(margin, file_system_bytes_);
   }
+  // Deletions grow the index until its own compaction has merged them with what they remove.
+  std::uint64_t get_index_growth() const { return std::min(index_size_ / 2, capacity_bytes_ / 4); }
   std::uint64_t get_deletion_margin() const { return get_reserve() / 6; }
   std::uint64_t get_reserve() const {
     return std::min(capacity_bytes_ / 2, std::max(6 * get_segment_size(), capacity_bytes_ / 50));
