@@ -18,6 +18,7 @@ struct Candidate {
   std::string name;
   bool is_disputed = false;  // No quorum agrees on its highest version.
   bool is_live_on_any_owner = false;
+  bool is_delete_marker = false;
   Result<std::optional<ListEntry>> entry;  // Empty if the key is deleted.
 };
 
@@ -28,7 +29,8 @@ Candidate make_candidate(std::span<ListedVersion> versions, std::size_t quorum_s
   Candidate candidate{
       .name = highest.name,
       .is_disputed = versions.size() < quorum_size || versions[quorum_size - 1].tag != highest.tag,
-      .is_live_on_any_owner = !std::ranges::all_of(versions, &ListedVersion::is_tombstone)};
+      .is_live_on_any_owner = !std::ranges::all_of(versions, &ListedVersion::is_tombstone),
+      .is_delete_marker = highest.extension->is_delete_marker};
   if (!highest.is_tombstone) {
     std::optional<VersionId> history_id;
     if (includes_history_id) history_id = get_history_id(highest.tag, *highest.extension);
@@ -177,6 +179,17 @@ class PageBuilder {
   bool add_candidate(Candidate& candidate) {
     const std::optional<std::string_view> prefix = find_prefix(candidate.name);
     std::optional<ListEntry>& entry = *candidate.entry;
+    const std::string_view name = prefix.value_or(candidate.name);
+    if (deleted_entry_ && deleted_entry_->name != name) {
+      entries_.push_back(*std::exchange(deleted_entry_, std::nullopt));
+      if (get_missing_count() == 0) return false;
+    }
+    if (entry) {
+      deleted_entry_.reset();
+    } else if (candidate.is_delete_marker && query_.counts_delete_markers) {
+      deleted_entry_ = {
+          .name = std::string(name), .is_common_prefix = prefix.has_value(), .is_deleted = true};
+    }
     if (entry && prefix) {
       entries_.push_back({std::string(*prefix), true});
       position_ = get_prefix_end(*prefix);
@@ -194,6 +207,7 @@ class PageBuilder {
   ListQuery query_;
   std::optional<std::string> position_;  // The lowest undecided name. Empty at the end.
   std::vector<ListEntry> entries_;
+  std::optional<ListEntry> deleted_entry_;  // Until no live key can follow in its common prefix.
 };
 
 }  // namespace

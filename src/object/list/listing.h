@@ -18,6 +18,8 @@ struct ListQuery {
   bool includes_completed_uploads = false;  // Those whose open record a failed gateway has left.
   bool includes_history_ids = false;        // A listing of kVersion always does.
   std::optional<GroupId> group;             // Set if `prefix` selects only keys of this group.
+  // Adds entries with is_deleted, so that a page need not scan all delete markers up to a live key.
+  bool counts_delete_markers = false;
 };
 
 struct ListEntry {
@@ -29,6 +31,8 @@ struct ListEntry {
   WallTime modification_time;
   Boxed<VersionExtension> extension;
   std::optional<VersionId> history_id;
+  // The key, or each key of the common prefix, is absent. Not every such name has an entry.
+  bool is_deleted = false;
 
   bool operator==(const ListEntry&) const = default;
 };

@@ -38,11 +38,13 @@ class VersionPageBuilder {
                     .delimiter = query_.delimiter,
                     .start_after = query_.start_after_name,
                     .max_entry_count = query_.max_entry_count + 2 - entries_.size(),
-                    .includes_history_ids = true};
+                    .includes_history_ids = true,
+                    .counts_delete_markers = true};
     // In this order, a head that has a history is followed by the rows of that history.
     Result<ListPage> heads = co_await list_(query);
     DODECA_CO_RETURN_IF_ERROR(heads);
     query.kind = KeyKind::kVersion;
+    query.counts_delete_markers = false;
     if (!query_.start_after_name.empty())
       query.start_after = make_index_name(
           make_key(query_.start_after_name, query_.start_after_id.value_or(VersionId())));
@@ -68,7 +70,9 @@ class VersionPageBuilder {
     }
     // The key of a null version precedes the others of its name, so none of them is covered yet.
     if (last_id == kNullVersionId) last_id = kAboveHistory;
-    for (ListEntry& entry : heads->entries) names_[entry.name].head = entry;
+    for (ListEntry& entry : heads->entries) {
+      if (!entry.is_deleted) names_[entry.name].head = entry;
+    }
     for (auto& [name, history] : names_) {
       if (last_name && name > *last_name) break;
       DODECA_CO_RETURN_IF_ERROR(

@@ -43,5 +43,52 @@ TEST(VersionListingTest, LaterPageShowsTheLatestVersionAfterARemoval) {
   EXPECT_THAT(list_latest_flags(marker_id), testing::ElementsAre(true));
 }
 
+// The parameter is the delimiter.
+class MarkerListingTest : public testing::TestWithParam<const char*> {};
+
+TEST_P(MarkerListingTest, PageDoesNotScanTheLaterDeleteMarkers) {
+  constexpr int kDirectoryCount = 150;
+  const std::string delimiter = GetParam();
+  ScriptedCluster cluster({.group_count = 1});
+  cluster.simulator.run_for(5s);
+  Machine& machine = cluster.get_operator();
+  VersionClient& versions = machine.process->adopt_object(
+      std::make_unique<VersionClient>(*machine.connection, *machine.client));
+  const auto run_task = [&](auto task) {
+    return cluster.simulator.run_task(*machine.process, std::move(task));
+  };
+  const BucketId bucket = cluster.make_key("").bucket;
+  // These have no row in the listing of the versions.
+  std::set<std::string> keys = {"100/c", "149/c"};
+  for (const std::string& key : keys) ASSERT_TRUE(cluster.put_object(key, 100));
+  ASSERT_TRUE(run_task(versions.set_versioning({bucket, true})));
+  for (int index = 0; index < 2 * kDirectoryCount; ++index) {
+    const std::string key = fmt::format("{:03}/{}", index / 2, "ab"[index % 2]);
+    ASSERT_TRUE(cluster.delete_object(*keys.insert(key).first));
+  }
+
+  const auto list = [&](ListQuery query) {
+    return list_objects(*machine.connection, *machine.client, std::move(query));
+  };
+  VersionQuery query{.bucket = bucket, .delimiter = delimiter, .max_entry_count = 3};
+  std::vector<std::string> names;
+  std::vector<std::uint64_t> page_costs;
+  for (bool is_truncated = true; is_truncated;) {
+    const std::uint64_t initial_bytes = cluster.simulator.get_network().get_counters().sent_bytes;
+    const VersionPage page = run_task(list_versions(versions, list, query)).value();
+    page_costs.push_back(cluster.simulator.get_network().get_counters().sent_bytes - initial_bytes);
+    for (const VersionEntry& entry : page.entries) names.push_back(entry.name);
+    is_truncated = page.is_truncated;
+    query.start_after_name = names.back();
+  }
+  std::set<std::string> expected_names;
+  for (const std::string& key : keys)
+    expected_names.insert(delimiter.empty() ? key : key.substr(0, 4));
+  EXPECT_THAT(names, testing::ElementsAreArray(expected_names));
+  EXPECT_LT(page_costs.front(), 2 * page_costs[page_costs.size() - 4]);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delimiters, MarkerListingTest, testing::Values("", "/"));
+
 }  // namespace
 }  // namespace dodeca
