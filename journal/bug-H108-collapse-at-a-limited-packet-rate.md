@@ -5,7 +5,7 @@
 **Symptom.** 120 nodes shared 20,000 packets/s, and needed about 5,000 when healthy. An activation, a restart of all daemons, or one rack's partition of 30 s filled the queue for as long as it was observed, up to 120 s.
 Healthy nodes were marked down, `status` timed out, and PUTs got 503, also on the majority side.
 
-**Cause.** Latency was answered with more traffic. The tester found the first four loops, and counting calls by method in the simulator showed the other two.
+**Cause.** Latency was answered with more traffic. The tester found the first four loops, and counting calls by method in the simulator showed the next two. The last comes from a run on separate machines.
 
 | Loop | Fix |
 |---|---|
@@ -15,8 +15,9 @@ Healthy nodes were marked down, `status` timed out, and PUTs got 503, also on th
 | A returning node asked 11 owners for each of its shards at once, and again after each timeout | The window, and timeouts that grow with the delay |
 | At a round trip of 300 ms, each heartbeat caused five probes of the monitors. At 1 s these timed out, so the node knew no leader and sent no heartbeat | The interval and the timeout of the probes grow with the delay |
 | A gateway that saw one late reply sent 9 kB to every node, each second | What counts as late grows with the delay |
+| Every node pinged a slow node each second, and then all of its own peers | Each check pings a sample of about 128 |
 
-**Tests.** The three scenarios of `limited_packet_rate_test.cc` failed before. `CongestionWindowTest` checks the parts of the rule.
+**Tests.** The three scenarios of `limited_packet_rate_test.cc` failed before. `CongestionWindowTest` checks the parts of the rule, and `PeerWatcherTest` the samples.
 `test_traffic_shrinks_to_the_packet_rate_after_a_restart` was the expected failure, and uses real processes.
 
 **Cost.** See [congestion-window.md](congestion-window.md). No message or format has changed.

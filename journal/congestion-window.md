@@ -52,3 +52,26 @@ A frozen map source is replaced one round trip later.
 ## On separate machines
 
 The question, which one machine cannot answer: do 1,020 nodes on 51 machines become writable within 60 s, grant a rack's lease, and return from a power loss of all machines under load without an operator?
+
+20 nodes shared each virtual machine of 4 cores, and five of these also ran a monitor. There were 16,384 groups, and 6 gateways with 9,000 requests/s of the archive mix.
+The network was a tunnel on the same cores, and the runs had different hosts, whose speeds vary by a factor of 2. One run per column.
+
+| | 0.4.0 | The window | Also fewer pings to suspects |
+|---|---|---|---|
+| Writable after the activation | Not in 6 minutes | 7.3 s | 2.9 s |
+| A rack's lease under load | | About 2 s | 1.6 s |
+| 12 pieces everywhere after the power loss | | 195 s; all but one machine within 113 s | About 50 s |
+| Wrong, stale or missing objects | | 0 | 0 |
+| Stolen cores during the return: median machine, worst | | 0.3, 1.2 | 0.4, 1.7 |
+
+In the first run, two slow machines sent about 80,000 segments/s for minutes, against 12,000 before the fault, and their nodes kept being marked down. That raised a second question: do the pings to suspected nodes keep a slow machine saturated?
+A window per sender does not protect one receiver. Each of 1,020 nodes pinged each suspect every second, and then all of its peers, which completed a mesh of a million connections.
+Now about 128 nodes ping a suspect per second, in rotation, and the check of all peers begins with a sample of 128. With 240 simulated nodes, an unreachable node is then marked down after 7,217 ms.
+
+The second run had no such machine. **That fits the guess and does not prove it:** the first run counted no calls by method, and the second one, whose build also logged such counts, had few pings.
+
+What remains, from those counts:
+
+- The return took about 17 million `GetSummary` calls, where 2.2 million suffice. A pass that lacks sources asks all 11 owners again, and the nodes registered over half a minute.
+- The monitors, which shared their cores with 20 nodes, changed their leader several times during the return, and 22 running nodes were marked down once.
+- In the simulator, an activation with 820 shards per node on 8,000 packets/s took 47 to 70 s or more in 4 seeds. It marked no node down, and the queue stayed near 400 ms or below.

@@ -26,6 +26,7 @@ class CongestionWindowTest : public testing::Test, public SimulatedRpcPair {
   // Returns one future for each peer.
   std::vector<EchoFuture> call_all_peers(Duration timeout = 2s) {
     std::vector<EchoFuture> futures;
+    futures.reserve(kPeerCount);
     for (int index = 0; index < kPeerCount; ++index) {
       futures.push_back(
           client->call_in_background(get_peer_address(index), EchoRequest{}, timeout));
