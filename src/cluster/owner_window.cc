@@ -52,6 +52,7 @@ void OwnerWindow::record_send(WriteCharge charge, TimePoint now) {
   if (is_idle && !has_failed_) {
     progress_time_ = now;
     unmatched_quorum_cost_ = 0;
+    max_unmatched_round_latency_ = {};
   }
   reserve_credit(charge);
   if (is_full(charge.lane)) mark_behind(now);
@@ -78,10 +79,13 @@ void OwnerWindow::record_reply(WriteCharge charge, std::optional<ErrorCode> erro
 
 void OwnerWindow::detect_delay(Duration latency, TimePoint now, const WriteLatencies& latencies) {
   const Duration previous_latency = std::exchange(last_latency_, latency);
+  // A burst of writes raises the latency of all owners in one step, which the average can hide.
+  const Duration concurrent_round_latency = std::exchange(max_unmatched_round_latency_, {});
   if (latency < kMinStepLatency) {
     has_latency_step_ = false;
   } else if (latencies.round > 0s && state_ != State::kPacing &&
-             latency / kLatencyStepFactor > std::max(previous_latency, latencies.round)) {
+             latency / kLatencyStepFactor > std::max(previous_latency, latencies.round) &&
+             latency / kMaxSlowdown > concurrent_round_latency) {
     has_latency_step_ = true;
     delayed_until_ = now + kDelayConfirmationTimeout;
   }
@@ -97,6 +101,7 @@ void OwnerWindow::record_quorum(WriteCharge charge, Duration latency, TimePoint 
   sample_.max_latency = std::max(sample_.max_latency, latency + latencies.credit);
   sample_.quorum_cost += charge.cost;
   unmatched_quorum_cost_ += charge.cost;
+  max_unmatched_round_latency_ = std::max(max_unmatched_round_latency_, latency);
   if (is_full(charge.lane)) mark_behind(now);
   finish_due_sample(now, latencies);
 }
@@ -181,10 +186,10 @@ Duration OwnerWindow::get_sample_duration(TimePoint now, const WriteLatencies& l
   return std::clamp(kGapsPerSample * gap, kMinSampleDuration, kMaxSampleDuration);
 }
 
-// The rest of the first sample would cost an owner that has kept pace so far some of the writes.
+// The rest of the sample would cost an owner that has kept pace so far some of the writes.
 bool OwnerWindow::needs_early_pacing() const {
-  return state_ == State::kObserved && tolerated_cost_ > 0 &&
-         std::ranges::max(pending_costs_) >= kEarlyPacingCost && sample_.quorum_cost > 0 &&
+  return state_ == State::kObserved && std::ranges::max(pending_costs_) >= kEarlyPacingCost &&
+         sample_.quorum_cost > 0 &&
          kMaxSlowdown * sample_.completed_cost >= sample_.earlier_quorum_cost + sample_.quorum_cost;
 }
 

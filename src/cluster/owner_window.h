@@ -109,6 +109,7 @@ class OwnerWindow {
   std::uint64_t window_ = kMaxWindow;
   TimePoint progress_time_;
   std::uint64_t unmatched_quorum_cost_ = 0;  // Since progress_time_.
+  Duration max_unmatched_round_latency_{};   // Likewise.
   bool has_failed_ = false;                  // The last reply was an error.
   TimePoint behind_time_;                    // The last sign that the owner is behind.
   // An observed owner whose pending cost stays below this has a high latency, but keeps up.
