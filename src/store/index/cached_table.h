@@ -50,6 +50,11 @@ class CachedTable {
     if (!slot->is_dirty && !slot->is_linked()) link_clean_slot(*slot);
     return slot->value;
   }
+  // Returns null unless `key` is cached. If is_complete, the key is then absent.
+  const Value* find_cached_value(std::string_view key) const {
+    const auto position = slots_.find(hash_key(key));
+    return position == slots_.end() ? nullptr : &position->slot->value;
+  }
   Value& modify_value(std::string_view key, bool may_be_stored = true) {
     Slot& slot = *load_slot(key, may_be_stored, /*may_miss=*/false);
     if (!std::exchange(slot.is_dirty, true)) unsorted_dirty_slots_.push_back(&slot);

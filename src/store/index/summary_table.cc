@@ -7,6 +7,17 @@ constexpr std::size_t kMaxDeltaCount = 8192;
 
 }  // namespace
 
+void SummaryTable::load_table() {
+  ranges_.load_table({KeyPrefix::kSummary});
+  if (!ranges_.is_complete()) return;
+  ranges_.scan_range(make_table_range(KeyPrefix::kSummary),
+                     [&](std::string_view key, const SummaryEntry& /*summary*/) {
+                       const auto [level, prefix] = parse_trailing_id(key);
+                       mark_range_used({static_cast<std::uint8_t>(level), prefix});
+                       return true;
+                     });
+}
+
 void SummaryTable::load_ranges(GroupId group, const WriteId& id) {
   if (ranges_.is_complete()) return;
   for (int level = 1; level <= kLeafLevel; ++level) {
@@ -30,6 +41,10 @@ std::vector<RangeSummary> SummaryTable::list_children(GroupId group, SummaryRang
   std::vector<RangeSummary> children;
   if (parent.prefix >> (64 - parent_shift) != 0) return children;
   apply_deltas();
+  // A cursor costs more than all lookups of a sync's descent.
+  if (ranges_.is_complete())
+    return list_cached_ranges(group, {level, parent.prefix << child_bits},
+                              (parent.prefix + 1) << child_bits);
   ranges_.scan_range({make_summary_key(group, {level, parent.prefix << child_bits}),
                       make_summary_key(group, {level, (parent.prefix + 1) << child_bits})},
                      [&](std::string_view key, const SummaryEntry& summary) {
@@ -37,6 +52,28 @@ std::vector<RangeSummary> SummaryTable::list_children(GroupId group, SummaryRang
                        return true;
                      });
   return children;
+}
+
+std::vector<RangeSummary> SummaryTable::list_cached_ranges(GroupId group, SummaryRange first,
+                                                           std::uint64_t end_prefix) const {
+  std::vector<RangeSummary> summaries;
+  const auto end = used_ranges_.upper_bound({first.level, (end_prefix - 1) >> kMaskBitCount});
+  for (auto entry = used_ranges_.lower_bound({first.level, first.prefix >> kMaskBitCount});
+       entry != end; ++entry) {
+    for (std::size_t bit = 0; bit < entry->second.size(); ++bit) {
+      const SummaryRange range{first.level, entry->first.prefix << kMaskBitCount | bit};
+      if (!entry->second[bit] || range.prefix < first.prefix || range.prefix >= end_prefix)
+        continue;
+      const SummaryEntry* summary = ranges_.find_cached_value(make_summary_key(group, range));
+      if (summary != nullptr && !summary->is_empty()) summaries.push_back({range, summary->hash});
+    }
+  }
+  return summaries;
+}
+
+void SummaryTable::mark_range_used(SummaryRange range) {
+  used_ranges_[{range.level, range.prefix >> kMaskBitCount}].set(range.prefix %
+                                                                 (1 << kMaskBitCount));
 }
 
 void SummaryTable::collect_updates(IndexBatch& batch) {
@@ -57,8 +94,9 @@ void SummaryTable::apply_deltas() {
     for (; next != deltas_.end() && next->leaf == sum.leaf; ++next) sum.delta += next->delta;
     const auto [group, timestamp_us] = sum.leaf;
     for (int level = 1; level <= kLeafLevel; ++level) {
-      ranges_.modify_value(make_summary_key(group, get_summary_range({timestamp_us}, level))) +=
-          sum.delta;
+      const SummaryRange range = get_summary_range({timestamp_us}, level);
+      ranges_.modify_value(make_summary_key(group, range)) += sum.delta;
+      if (ranges_.is_complete()) mark_range_used(range);
     }
   }
   deltas_.clear();
