@@ -42,6 +42,9 @@ struct GetSummaryRequest {
 struct ListChildrenResponse {
   std::vector<RangeSummary> children;
   std::uint64_t log_position = 0;  // The end of the node's SavedKeyLog.
+  // For the root: the children of its last child, then those of the last of these. Nearly every
+  // pull needs them. An older node omits them.
+  std::vector<std::vector<RangeSummary>> newest_descendants;
 };
 
 struct ListChildrenRequest {

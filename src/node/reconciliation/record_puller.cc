@@ -308,12 +308,20 @@ Task<Result<std::uint64_t>> RecordPuller::pull_range(ShardId shard, const Source
   auto response = co_await connection_.get_rpc_client().call_in_background(
       source.address, ListChildrenRequest{source.header, range}, source.options.timeout);
   DODECA_CO_RETURN_IF_ERROR(response);
-  std::vector<RangeSummary>& children = response->children;
+  DODECA_CO_RETURN_IF_ERROR(co_await pull_children(
+      shard, source, range, std::move(response->children), response->newest_descendants));
+  co_return response->log_position;
+}
+
+Task<Status> RecordPuller::pull_children(
+    ShardId shard, const Source& source, SummaryRange range, std::vector<RangeSummary> children,
+    std::span<const std::vector<RangeSummary>> newest_descendants) {
   for (const RangeSummary& child : children) {
     if (child.range.level == range.level + 1) continue;
     co_return make_error(ErrorCode::kCorruption, "level={} is no child of level={}",
                          child.range.level, range.level);
   }
+  const std::size_t child_count = children.size();
   // Newest first: a missed overwrite removes its predecessor, whose range is then equal.
   while (!children.empty()) {
     const auto local_children =
@@ -321,19 +329,22 @@ Task<Result<std::uint64_t>> RecordPuller::pull_range(ShardId shard, const Source
     DODECA_CO_RETURN_IF_ERROR(local_children);
     while (std::ranges::binary_search(*local_children, children.back())) {
       children.pop_back();
-      if (children.empty()) co_return response->log_position;
+      if (children.empty()) co_return {};
     }
     const SummaryRange last = children.back().range;
     const std::size_t count = count_listed_children(children, *local_children);
     const auto first = children.end() - std::max<std::size_t>(count, 1);
-    if (count == 0) {
+    if (count == 0 && children.size() == child_count && !newest_descendants.empty()) {
+      DODECA_CO_RETURN_IF_ERROR(co_await pull_children(
+          shard, source, last, newest_descendants.front(), newest_descendants.subspan(1)));
+    } else if (count == 0) {
       DODECA_CO_RETURN_IF_ERROR(co_await pull_range(shard, source, last));
     } else {
       DODECA_CO_RETURN_IF_ERROR(co_await pull_interval(shard, source, first->range, last));
     }
     children.erase(first, children.end());
   }
-  co_return response->log_position;
+  co_return {};
 }
 
 Task<Status> RecordPuller::pull_interval(ShardId shard, const Source& source, SummaryRange first,

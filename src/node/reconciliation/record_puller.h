@@ -113,6 +113,10 @@ class RecordPuller {
   Task<Status> pull_tree(ShardId shard, Source source);
   // Returns the position of the source's SavedKeyLog when it listed the children of `range`.
   Task<Result<std::uint64_t>> pull_range(ShardId shard, const Source& source, SummaryRange range);
+  // `newest_descendants` is as in ListChildrenResponse.
+  Task<Status> pull_children(ShardId shard, const Source& source, SummaryRange range,
+                             std::vector<RangeSummary> children,
+                             std::span<const std::vector<RangeSummary>> newest_descendants);
   Task<Status> pull_interval(ShardId shard, const Source& source, SummaryRange first,
                              SummaryRange last);
   Task<Status> pull_writes(ShardId shard, const Source& source, std::vector<WriteId> ids);

@@ -72,7 +72,15 @@ Result<ListChildrenResponse> RecordService::execute_request(ShardState& shard,
   }
   auto children = node_.store.list_child_summaries(shard.id, request.parent);
   DODECA_RETURN_IF_ERROR(children);
-  return ListChildrenResponse{std::move(*children), saved_keys_.get_end_position()};
+  ListChildrenResponse response{std::move(*children), saved_keys_.get_end_position()};
+  if (request.parent.level > 0) return response;
+  for (const std::vector<RangeSummary>* ranges = &response.children;
+       !ranges->empty() && ranges->back().range.level < kLeafLevel;) {
+    children = node_.store.list_child_summaries(shard.id, ranges->back().range);
+    DODECA_RETURN_IF_ERROR(children);
+    ranges = &response.newest_descendants.emplace_back(std::move(*children));
+  }
+  return response;
 }
 
 Result<std::vector<WriteSummary>> RecordService::execute_request(ShardState& shard,
