@@ -14,7 +14,7 @@
 namespace dodeca {
 namespace {
 
-// What the summaries and the listings of a sync cost in the scheduler.
+// What the listings of a sync cost in the scheduler.
 constexpr std::uint64_t kSyncCost = 16;
 
 // A listing of the local writes would also visit every blob whose record a checkpoint has
@@ -199,6 +199,7 @@ Task<Status> RecordPuller::pull_records(ShardId shard, SlotSet slots,
     for (Source source : *sources) {
       source.options = options;
       status = co_await pull_differences(shard, source);
+      options.waits_for_turn = false;
       if (status) continue;
       // An owner can send its small summary and none of its records, so another one replaces it.
       slots.erase(source.header.shard.slot);
@@ -224,16 +225,12 @@ Task<Status> RecordPuller::pull_from_quorum(ShardId shard, PullOptions options) 
 // Writes may be waiting for an owner without a lease, so it gives up early on a source that has
 // frozen during the pull. That source sends no summary in the second attempt; a slow one does.
 Task<Status> RecordPuller::pull_for_sync(ShardId shard) {
-  // A returning node queues all of its syncs at once. A lower weight than that of their repairs
-  // spreads them, and the connections that they open, over the whole catch-up.
-  const WorkClass work_class = get_work_class(shard);
-  co_await connection_.get_runtime().get_scheduler().wait_for_turn(
-      work_class == WorkClass::kRepair ? WorkClass::kMove : work_class, kSyncCost);
   // A first sync needs every stage: it may link blobs that the former owner has acknowledged.
   const ShardState* state = table_.find_state(shard.group);
   const PullOptions options{
       .space_limit = SpaceLimit::kFileSystem,
-      .omits_stages_if_full = state != nullptr && table_.has_synced_as_owner(*state)};
+      .omits_stages_if_full = state != nullptr && table_.has_synced_as_owner(*state),
+      .waits_for_turn = true};
   if (!connection_.get_map()->get_node(table_.get_node_id()).lease) {
     PullOptions first_options = options;
     first_options.timeout = kFirstSyncTimeout;
@@ -284,6 +281,10 @@ Task<Status> RecordPuller::pull_differences(ShardId shard, Source source) {
   const Result<ShardStatus> status = table_.get_stored_status(shard);
   DODECA_CO_RETURN_IF_ERROR(status);
   if (status->root_hash == source.root_hash) co_return {};
+  // A returning node starts all of its syncs at once, so that their summaries share one message per
+  // peer. A lower weight than that of their repairs spreads the rest over the whole catch-up.
+  if (source.options.waits_for_turn && get_work_class(shard) == WorkClass::kRepair)
+    co_await connection_.get_runtime().get_scheduler().wait_for_turn(WorkClass::kMove, kSyncCost);
   const Semaphore::Permit permit = co_await concurrent_pulls_.acquire();
   co_return co_await pull_tree(shard, source);
 }

@@ -46,6 +46,8 @@ struct PullOptions {
   // A full disk leaves out the staged writes, so that refused ones cannot fill its file system. It
   // records that in ShardState::omitted_stage_epoch.
   bool omits_stages_if_full = false;
+  // A leased node waits for a turn between the summaries and the pull from its first source.
+  bool waits_for_turn = false;
 };
 
 // Copies the write records that this node lacks from the owners of a group. After a pull, the node
