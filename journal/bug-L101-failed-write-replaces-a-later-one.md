@@ -25,6 +25,16 @@
 
 A second tester found the last row independently, before its fix: with syncs of 40 ms, a gateway's partition lost 16 of 160 conditional PUTs, and 13 on 0.4.0. After the fix, three variants of that script lost 0 of 480.
 
+## A commit on unreachable owners
+
+**Cause.** A conditional write or revision took a tag below a commit that it could not see, and the refusals above were in the memory of the other owners.
+
+**Fix.** A [rebase](rebase.md), from feature version 5. It replaces the last two fixes of the table: the write-back of a partial commit, and the refusal of each lower commit.
+
+**Tests.** `UnreachableCommitTest`, for each kind of bucket; its conditional PUT was the expected failure. The random histories no longer exempt a failed write.
+
 ## Open
 
-A conditional write or revision still takes a tag below a commit that only unreachable owners have. `UnreachableCommitTest.DoesNotReplaceALaterConditionalWrite` is the expected failure; it used to assert the loss.
+With versioning enabled, the id of a failed write's version is its ticket, which is only in memory. If every reachable owner has forgotten it, the head is rebased, but that version key is not.
+The failed write then becomes a version below a conditional write, or the latest one after a tag change. `UnreachableCommitTest.DoesNotReplaceThemAfterTheOwnersHaveRestarted` has the expected failure.
+[The options](rebase.md#what-remains) need a sync in a contended PUT, or a rule in the checkpoint.

@@ -9,7 +9,7 @@ A model-made study proposed these rules, and its seeded model of one key found n
 
 ## Differences from the model
 
-These are argued, and tested only in the cluster simulation.
+These were first only argued. [`write_order.cpp`](models/write_order.cpp) now has all but the fifth, and [the rebase](rebase.md) has replaced the last.
 
 | The model | Built | Reason |
 |---|---|---|

@@ -8,6 +8,7 @@
 //
 // An aggregate whose encoded fields differ from those in memory has unpack_fields(), which runs
 // after it is decoded. If it also has needs_packing(), and that is true, pack_fields() is encoded.
+// If it has omits_last_field(), and that is true, the decoder keeps the default of that field.
 
 #include <algorithm>
 #include <array>
@@ -147,7 +148,12 @@ void write_value(Sink& sink, const T& value) {
 
 template <class Sink, class T>
 void write_fields(Sink& sink, const T& value) {
-  boost::pfr::for_each_field(value, [&](const auto& field) { write_value(sink, field); });
+  boost::pfr::for_each_field(value, [&](const auto& field, [[maybe_unused]] std::size_t index) {
+    if constexpr (requires { value.omits_last_field(); }) {
+      if (index + 1 == boost::pfr::tuple_size_v<T> && value.omits_last_field()) return;
+    }
+    write_value(sink, field);
+  });
 }
 
 template <class T>

@@ -18,6 +18,7 @@ struct ListedVersion {
   std::string etag;
   WallTime modification_time;
   Boxed<VersionExtension> extension;
+  bool is_disputed = false;  // See ReadResponse. A key without a version is then a tombstone.
 };
 
 struct ListResponse {

@@ -96,10 +96,15 @@ struct QueueState {
   std::uint64_t ticket_number = 0;
   // The running writes for which it must wait. An unconditional write waits only for ordered ones.
   std::uint32_t predecessor_count = 0;
-  bool has_stalled_predecessor = false;     // One that no longer runs, and has its own tag.
-  bool has_committing_predecessor = false;  // One whose commit waits for the disk.
-  bool has_pending_write = false;           // A running unconditional write that it may undo.
-  bool is_overtaken = false;                // By an ordered write, while it did not run.
+  bool has_stalled_predecessor = false;  // One that no longer runs, and has its own tag.
+  bool has_pending_write = false;        // A running unconditional write that it may undo.
+  bool is_overtaken = false;             // By an ordered write, while it did not run.
+  // The next two are only for an ordered write without its own tag, and cover the queue of the
+  // name. No earlier write whose stage the owner has or had commits with a higher ticket.
+  std::optional<Ticket> max_earlier_ticket;
+  // Of the unconditional predecessors that no longer run. One without an id is above those that the
+  // owner may have forgotten.
+  std::vector<Ticket> stalled_tickets;
 };
 
 struct PutWriteResponse {
@@ -116,6 +121,7 @@ struct PutWriteResponse {
   bool has_earlier_write = false;         // A staged write could be a predecessor; see KeyHistory.
   std::optional<WallTime> wall_time;      // Of the owner, for a stage from kFeatureVersion4.
   std::optional<QueueState> queue_state;  // For a queue_entry. A node of release 0.4 omits it.
+  bool is_disputed = false;  // For an unconditional version, in any of its keys. See ReadResponse.
 };
 
 // Merges `record` into the owner's durable state. By the state of the record this is a stage, a
@@ -158,9 +164,6 @@ struct HistoryQuery {
   bool has_failed = false;             // The write no longer runs, and needs no answer.
   bool has_no_effect = false;          // With has_failed: it has sent no commit and no proposal.
   std::optional<QueueEntry> queue_entry;
-  // The write has overtaken a stalled one. So the owner refuses every unconditional commit below
-  // its ticket, also if the stage of that is still in transit.
-  bool refuses_lower_tags = false;
 };
 
 // By how much the latest other write of each kind arrived later. Negative if it arrived earlier,
@@ -213,6 +216,10 @@ struct ReadResponse {
   std::vector<Block> blocks;
   bool omits_blob_list = false;        // Of `record`, because of ReadRequest::max_blob_count.
   std::vector<StoredRun> stored_runs;  // May replace `blocks`. Keep it last, to save a send.
+  // A rebase of another version may replace `record`, or its absence. See docs/protocol/rebase.md.
+  bool is_disputed = false;
+
+  bool omits_last_field() const { return !is_disputed; }
 };
 
 // Of a client's read. An owner returns kOverloaded instead of asking its disk too late for that.

@@ -7,25 +7,23 @@ namespace dodeca {
 namespace {
 
 // In every format, the key of a register is encoded as that of an upload that cannot exist.
-constexpr UploadId kPromiseUploadId{{0, 1}, 0};
-constexpr UploadId kAcceptanceUploadId{{0, 2}, 0};
+UploadId get_register_upload_id(KeyKind kind) {
+  return {{0, std::uint64_t{to_integer(kind)} - to_integer(KeyKind::kPromise) + 1}, 0};
+}
 
 }  // namespace
 
 ObjectKey ObjectKey::pack_fields() const {
-  return {bucket,
-          name,
-          KeyKind::kUpload,
-          kind == KeyKind::kPromise ? kPromiseUploadId : kAcceptanceUploadId,
-          0,
-          version_id};
+  return {bucket, name, KeyKind::kUpload, get_register_upload_id(kind), 0, version_id};
 }
 
 void ObjectKey::unpack_fields() {
   if (kind != KeyKind::kUpload) return;
-  if (upload_id != kPromiseUploadId && upload_id != kAcceptanceUploadId) return;
-  kind = upload_id == kPromiseUploadId ? KeyKind::kPromise : KeyKind::kAcceptance;
-  upload_id = {};
+  for (const KeyKind register_kind : {KeyKind::kPromise, KeyKind::kAcceptance, KeyKind::kRebase}) {
+    if (upload_id != get_register_upload_id(register_kind)) continue;
+    kind = register_kind;
+    upload_id = {};
+  }
 }
 
 void WriteRecord::unpack_fields() {

@@ -43,7 +43,7 @@ ObjectKey make_part_key(const ObjectKey& upload_key, std::uint32_t part_number) 
 
 Status validate_key(const ObjectKey& key) {
   const bool has_upload = key.kind == KeyKind::kUpload || key.kind == KeyKind::kPart;
-  if (key.kind <= KeyKind::kAcceptance && key.part_number <= kMaxPartNumber &&
+  if (key.kind <= KeyKind::kRebase && key.part_number <= kMaxPartNumber &&
       (key.kind == KeyKind::kPart) == (key.part_number > 0) &&
       (has_upload || key.upload_id == UploadId{}) &&
       (key.is_register() || (key.kind == KeyKind::kVersion) != key.version_id.is_default())) {

@@ -15,6 +15,7 @@ enum class KeyKind : std::uint8_t {
   // The two Paxos registers that order the conditional writes of a name or of one version.
   kPromise,
   kAcceptance,
+  kRebase,  // The register that is above each tag which a rebase skips. From feature version 5.
 };
 
 // Identifies a multipart upload by the write that opened it.
@@ -50,7 +51,7 @@ struct ObjectKey {
   std::uint32_t part_number = 0;  // In [1, kMaxPartNumber] for kPart, and otherwise zero.
   Boxed<VersionId> version_id;    // Only for kVersion, and for the registers of such a key.
 
-  bool is_register() const { return kind == KeyKind::kPromise || kind == KeyKind::kAcceptance; }
+  bool is_register() const { return kind >= KeyKind::kPromise; }
   auto operator<=>(const ObjectKey&) const = default;
 
   // The conversions of common/serialization.h; see record/format_conversion.cc.

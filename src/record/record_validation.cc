@@ -21,7 +21,7 @@ const char* find_unsupported_field(const WriteRecord& record) {
     if (!blob.manifest.is_default() && !is_valid_head(record)) return "blob.manifest";
   }
   if (!record.version) return nullptr;
-  if (record.version->kind > WriteKind::kReencoding) return "version.kind";
+  if (record.version->kind > WriteKind::kRebase) return "version.kind";
   const VersionExtension& extension = *record.version->extension;
   if (extension.encryption != Encryption()) return "version.extension.encryption";
   if (extension.replication_state != ReplicationState::kNone)

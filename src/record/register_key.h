@@ -4,14 +4,13 @@
 
 namespace dodeca {
 
-enum class Register : std::uint8_t { kPromise, kAcceptance };
+enum class Register : std::uint8_t { kPromise, kAcceptance, kRebase };
 
 // A register is the highest tombstone of its key. So no listing shows it, and reconciliation and
 // checkpoints treat it like any other record.
 inline ObjectKey make_register_key(const ObjectKey& key, Register name) {
-  return {
-      key.bucket, key.name, name == Register::kPromise ? KeyKind::kPromise : KeyKind::kAcceptance,
-      {},         0,        key.version_id};
+  const auto kind = KeyKind(to_integer(KeyKind::kPromise) + to_integer(name));
+  return {key.bucket, key.name, kind, {}, 0, key.version_id};
 }
 
 }  // namespace dodeca

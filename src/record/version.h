@@ -20,6 +20,7 @@ enum class WriteKind : std::uint8_t {
   kGuard,             // The tombstone that is the base of a conditional write of an absent key.
   kWithdrawal,        // The tombstone with the lowest tag, which releases the links of a stage.
   kReencoding,        // Has the content and the attributes of its base, in other blobs.
+  kRebase,            // Repeats its base above the tags of stalled writes. From feature version 5.
 };
 
 enum class RetentionMode : std::uint8_t { kNone, kGovernance, kCompliance };

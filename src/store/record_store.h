@@ -93,6 +93,7 @@ struct VersionSummary {
   std::string etag;
   WallTime modification_time;
   Boxed<VersionExtension> extension;
+  bool has_staged_writes = false;  // Of its key; see KeyState.
 
   bool operator==(const VersionSummary&) const = default;
 };

@@ -8,23 +8,17 @@ import os
 import pytest
 
 from support.firewall import Firewall
-from support.histories.checker import Exemption, find_violation, find_wrong_date, format_history
-from support.histories.model import Operation, Outcome
+from support.histories.checker import find_violation, find_wrong_date, format_history
+from support.histories.model import Outcome
 from support.histories.run import FAULTS, HistoryRun
 from support.observed_cluster import ClusterFactory
 
 
-def is_known_overtaking(earlier: Operation, later: Operation) -> bool:
-    """L101 of docs/known-issues.md."""
-    has_failed = earlier.outcome is Outcome.UNKNOWN
-    return earlier.is_plain_write() and has_failed and not later.is_plain_write()
-
-
-def list_violations(run: HistoryRun, versioning: str, is_exempt: Exemption) -> list[str]:
+def list_violations(run: HistoryRun, versioning: str) -> list[str]:
     return [
         f"{path}: no valid order explains this response:\n{format_history(history, operation)}"
         for path, history in run.histories.items()
-        if (operation := find_violation(history, versioning, is_exempt))
+        if (operation := find_violation(history, versioning))
     ]
 
 
@@ -40,7 +34,7 @@ def test_histories_are_linearizable_in_the_order_of_arrival(
     print(f"operation_count={len(operations)} success_count={success_count}")
     assert success_count > 5 * len(run.histories)
 
-    violations = list_violations(run, versioning, is_known_overtaking)
+    violations = list_violations(run, versioning)
     violations += [
         f"{path}: this write has a wrong date:\n{format_history(history, write)}"
         for path, history in run.histories.items()

@@ -110,6 +110,12 @@ void KeyHistoryTable::evict_writes(std::uint64_t queue_id, Queue& queue, std::si
     --count;
     const Ticket& ticket = write.entry.ticket;
     evicted_ticket = std::max(evicted_ticket, std::pair(ticket.epoch, ticket.counter));
+    for (PendingWrite& other : queue) {
+      if (!write.entry.has_own_tag || !other.earlier_tickets) continue;
+      other.earlier_tickets->has_unknown_stages = true;
+      if (TicketPrefix& bound = other.earlier_tickets->unknown_bound; ticket < other.entry.ticket)
+        bound = std::max(bound, std::pair(ticket.epoch, ticket.counter + 1));
+    }
     return true;
   });
 }
@@ -127,7 +133,7 @@ void KeyHistoryTable::remove_write(std::uint64_t queue_id, PendingWrite& write,
 KeyHistoryTable::PendingWrite& KeyHistoryTable::enter_queue(std::uint64_t queue_id,
                                                             bool has_further_queue,
                                                             const PendingWrite& request,
-                                                            TimePoint ownership_time,
+                                                            const StoredState& stored,
                                                             TimePoint now) {
   Queue& queue = take_queue(queue_id);
   const auto is_own_write = [&](const PendingWrite& write) {
@@ -158,7 +164,9 @@ KeyHistoryTable::PendingWrite& KeyHistoryTable::enter_queue(std::uint64_t queue_
     write->entry = request.entry;
     write->ticket_number = ++request_count_;
     write->finished_arrivals = history.queue_id == queue_id ? history.arrivals : Arrivals();
-    write->memory_start_time = std::max(ownership_time, history.evicted_arrival_time);
+    write->memory_start_time = std::max(stored.ownership_time, history.evicted_arrival_time);
+    if (stored.describes_head && !has_further_queue)
+      bound_earlier_tickets(queue_id, *write, stored);
   }
   write->record_id = request.record_id;
   if (request.arrival_time != kUnknownTime)
@@ -167,8 +175,44 @@ KeyHistoryTable::PendingWrite& KeyHistoryTable::enter_queue(std::uint64_t queue_
   return *write;
 }
 
+void KeyHistoryTable::bound_earlier_tickets(std::uint64_t queue_id, PendingWrite& write,
+                                            const StoredState& stored) {
+  if (!write.earlier_tickets) {
+    // The queue has got every stage since the oldest of those writes, which precedes their own.
+    const Queue& queue = *queues_.find_value(queue_id);
+    const auto other = std::ranges::find_if(
+        queue, [](const PendingWrite& other) { return other.earlier_tickets.has_value(); });
+    write.earlier_tickets = {.has_unknown_stages =
+                                 other == queue.end() ? stored.may_have_stages
+                                                      : other->earlier_tickets->has_unknown_stages};
+  }
+  EarlierTickets& tickets = *write.earlier_tickets;
+  tickets.committed_bound = std::max(tickets.committed_bound, stored.head_ticket);
+  if (!tickets.has_unknown_stages) return;
+  TicketPrefix evicted_bound = histories_[queue_id % kHistoryCount].evicted_ticket;
+  if (evicted_bound != TicketPrefix()) ++evicted_bound.second;
+  tickets.unknown_bound =
+      std::max({tickets.unknown_bound, evicted_bound, TicketPrefix(stored.memory_start_epoch, 0)});
+}
+
+void KeyHistoryTable::add_earlier_tickets(const Queue& queue, const PendingWrite& write,
+                                          TimePoint now, QueueState& state) {
+  std::optional<Ticket>& max_ticket = state.max_earlier_ticket;
+  max_ticket = write.earlier_tickets->committed_bound;
+  const auto add_ticket = [&](const Ticket& ticket, bool is_stalled) {
+    if (max_ticket < ticket) max_ticket = ticket;
+    if (is_stalled) state.stalled_tickets.push_back(ticket);
+  };
+  if (const TicketPrefix& bound = write.earlier_tickets->unknown_bound; bound != TicketPrefix())
+    add_ticket({bound.first, bound.second}, /*is_stalled=*/true);
+  for (const PendingWrite& other : queue) {
+    if (!other.entry.is_ordered && other.entry.ticket < write.entry.ticket)
+      add_ticket(other.entry.ticket, !other.is_running(now));
+  }
+}
+
 std::optional<KeyHistoryTable::Stage> KeyHistoryTable::add_stage(const PutWriteRequest& stage,
-                                                                 TimePoint ownership_time,
+                                                                 const StoredState& stored,
                                                                  TimePoint now) {
   const WriteRecord& record = stage.record;
   const std::optional<QueueEntry>& entry = stage.queue_entry;
@@ -198,10 +242,9 @@ std::optional<KeyHistoryTable::Stage> KeyHistoryTable::add_stage(const PutWriteR
     result.concurrent_proposal->merge_proposal({epoch, counter});
   };
   for (const std::uint64_t queue_id : result.queue_ids) {
-    enter_queue(queue_id, queue_id != result.queue_ids.back(), request, ownership_time, now);
+    enter_queue(queue_id, queue_id != result.queue_ids.back(), request, stored, now);
     const History& history = histories_[queue_id % kHistoryCount];
     std::apply(add_ticket, history.evicted_ticket);
-    if (history.queue_id == queue_id) std::apply(add_ticket, history.min_commit_ticket);
     for (const PendingWrite& other : *queues_.find_value(queue_id)) {
       if (other.record_id != record.id)
         add_ticket(other.entry.ticket.epoch, other.entry.ticket.counter);
@@ -241,8 +284,8 @@ void KeyHistoryTable::add_queue_state(std::uint64_t queue_id, const PendingWrite
       continue;
     state->predecessor_count += is_running ? 1 : 0;
     state->has_stalled_predecessor |= !is_running && other.entry.has_own_tag;
-    state->has_committing_predecessor |= is_running && other.is_committing;
   }
+  if (write.earlier_tickets) add_earlier_tickets(*queues_.find_value(queue_id), write, now, *state);
   state->ticket_number += write.ticket_number;
   state->is_overtaken |= write.is_overtaken;
   state->idle_time = std::min(state->idle_time, compute_age(arrivals.latest_time, now));
@@ -267,17 +310,9 @@ std::optional<KeyHistoryTable::Commit> KeyHistoryTable::prepare_commit(
       record.key.kind == KeyKind::kVersion || !is_unversioned(version)};
 }
 
-bool KeyHistoryTable::is_overtaken(const Commit& commit) {
-  const std::uint64_t queue_id = commit.queue_ids.back();
-  const PendingWrite* const write = find_write(queue_id, commit.tag.id);
-  const History& history = histories_[queue_id % kHistoryCount];
-  return (write != nullptr && write->is_overtaken) ||
-         (history.queue_id == queue_id &&
-          TicketPrefix(commit.tag.epoch, commit.tag.counter) < history.min_commit_ticket);
-}
-
 Status KeyHistoryTable::admit_commit(const Commit& commit) {
-  if (commit.is_refusable && is_overtaken(commit)) {
+  if (const PendingWrite* write = find_write(commit.queue_ids.back(), commit.tag.id);
+      commit.is_refusable && write != nullptr && write->is_overtaken) {
     count_rare_path("owner refuses an overtaken commit");
     return make_error(ErrorCode::kAlreadyExists,
                       "the commit was delayed, and a later write of the key has overtaken it");
@@ -311,6 +346,11 @@ void KeyHistoryTable::add_commit(const Commit& commit, const std::optional<Tag>&
     // The version now stands for the stalled writes with lower tags.
     const Ticket covered_bound{commit.tag.epoch, commit.tag.counter};
     Queue& queue = *queues_.find_value(queue_id);
+    for (PendingWrite& other : queue) {
+      if (commit.kind != WriteKind::kUnconditional || !other.earlier_tickets) continue;
+      if (auto& bound = other.earlier_tickets->committed_bound; bound < commit.tag)
+        bound = commit.tag;
+    }
     finish_writes(queue_id, queue, [&](const PendingWrite& other) {
       return other.record_id == commit.tag.id ||
              (!commit.is_removable && !other.is_running(commit.receipt_time) &&
@@ -355,7 +395,7 @@ void KeyHistoryTable::add_delays(std::uint64_t queue_id, const HistoryQuery& que
   }
 }
 
-KeyHistory KeyHistoryTable::answer_query(const GetTagRequest& request, TimePoint ownership_time,
+KeyHistory KeyHistoryTable::answer_query(const GetTagRequest& request, const StoredState& stored,
                                          TimePoint now) {
   const HistoryQuery& query = *request.history_query;
   const std::optional<QueueEntry>& entry = query.queue_entry;
@@ -376,16 +416,12 @@ KeyHistory KeyHistoryTable::answer_query(const GetTagRequest& request, TimePoint
                      .has_ticket = entry.has_value(),
                      .arrival_time = compute_arrival_time(query.request_age, now),
                      .expiry_time = now + kRunningWriteTimeout},
-                    ownership_time, now);
+                    stored, now);
     if (query.is_ordered) {
       write.entry.is_ordered =
           true;  // Without a ticket, the stage of a completion does not say so.
       for (PendingWrite& other : *queues_.find_value(queue_id))
         other.is_overtaken |= !other.is_running(now) && is_predecessor(other, write);
-    }
-    if (entry && query.refuses_lower_tags) {
-      TicketPrefix& min_ticket = take_history(queue_id).min_commit_ticket;
-      min_ticket = std::max(min_ticket, TicketPrefix(entry->ticket.epoch, entry->ticket.counter));
     }
     add_queue_state(queue_id, write, now, state);
     add_delays(queue_id, query, now, result);

@@ -15,6 +15,15 @@ class KeyHistoryTable {
  public:
   // The hashes of the queues that a write enters. That of a numbered version precedes the name's.
   using QueueIds = boost::container::static_vector<std::uint64_t, 2>;
+  // What the owner knows apart from this table, before a stage or query.
+  struct StoredState {
+    TimePoint ownership_time;  // This process has owned the shard since then.
+    // The rest is only for a write without its own tag that enters the queue of its name.
+    bool describes_head = false;
+    std::optional<Ticket> head_ticket;  // Of the highest version, if that is unconditional.
+    bool may_have_stages = false;
+    Epoch memory_start_epoch = 0;  // Above the tickets from before ownership_time, if any remain.
+  };
   // A stage that waits for the disk.
   struct Stage {
     QueueIds queue_ids;
@@ -33,8 +42,8 @@ class KeyHistoryTable {
   };
 
   // Returns nothing unless `stage` enters a queue. It must precede the lookup of the key's highest
-  // tag. This node has owned the shard since `ownership_time`.
-  std::optional<Stage> add_stage(const PutWriteRequest& stage, TimePoint ownership_time,
+  // tag.
+  std::optional<Stage> add_stage(const PutWriteRequest& stage, const StoredState& stored,
                                  TimePoint now);
   // Adds the state of the queues to the response.
   void finish_stage(const Stage& stage, TimePoint now, PutWriteResponse& response);
@@ -46,7 +55,7 @@ class KeyHistoryTable {
   // Requires: the store shows the commit, and `highest_tag` of its key.
   void add_commit(const Commit& commit, const std::optional<Tag>& highest_tag);
   // Requires: `request` has a history_query.
-  KeyHistory answer_query(const GetTagRequest& request, TimePoint ownership_time, TimePoint now);
+  KeyHistory answer_query(const GetTagRequest& request, const StoredState& stored, TimePoint now);
 
  private:
   static constexpr std::size_t kMaxQueueCount = 16384;
@@ -61,6 +70,12 @@ class KeyHistoryTable {
 
     TimePoint latest_time = kUnknownTime;
     TimePoint modification_time = kUnknownTime;  // Of all but the tag revisions.
+  };
+  // Bounds of the writes that are no longer in the queue, and may have a commit.
+  struct EarlierTickets {
+    std::optional<Ticket> committed_bound;
+    bool has_unknown_stages = false;  // The store may have a stage that the queue lacks.
+    TicketPrefix unknown_bound;       // Exclusive. Zero if no such stage has a ticket.
   };
   struct PendingWrite {
     bool is_running(TimePoint now) const { return expiry_time > now; }
@@ -80,6 +95,7 @@ class KeyHistoryTable {
     // As of that request.
     Arrivals finished_arrivals;
     TimePoint memory_start_time;
+    std::optional<EarlierTickets> earlier_tickets;  // See bound_earlier_tickets.
   };
   using Queue = boost::container::small_vector<PendingWrite, 1>;
   // Of the writes that have left the queue `queue_id`.
@@ -87,7 +103,6 @@ class KeyHistoryTable {
     std::uint64_t queue_id = 0;
     Arrivals arrivals;
     TimePoint unconditional_arrival_time = kUnknownTime;  // Of those that became the highest.
-    TicketPrefix min_commit_ticket;                       // See HistoryQuery::refuses_lower_tags.
     // These two cover all that was evicted with this index.
     TimePoint evicted_arrival_time = kUnknownTime;
     TicketPrefix evicted_ticket;
@@ -95,13 +110,15 @@ class KeyHistoryTable {
 
   static bool is_predecessor(const PendingWrite& other, const PendingWrite& write);
   static bool may_undo(const PendingWrite& write, const PendingWrite& other);
-  bool is_overtaken(const Commit& commit);
   History& take_history(std::uint64_t queue_id);
   Queue& take_queue(std::uint64_t queue_id);
   PendingWrite* find_write(std::uint64_t queue_id, const WriteId& record_id);
   // Adds the write of `request`, or merges that into it.
   PendingWrite& enter_queue(std::uint64_t queue_id, bool has_further_queue,
-                            const PendingWrite& request, TimePoint ownership_time, TimePoint now);
+                            const PendingWrite& request, const StoredState& stored, TimePoint now);
+  // For a write without its own tag, when it enters the queue or raises its ticket.
+  void bound_earlier_tickets(std::uint64_t queue_id, PendingWrite& write,
+                             const StoredState& stored);
   // Removes the writes that `is_finished` accepts, and keeps their arrivals.
   template <class Predicate>
   void finish_writes(std::uint64_t queue_id, Queue& queue, Predicate is_finished);
@@ -111,6 +128,8 @@ class KeyHistoryTable {
   void end_failed_write(std::uint64_t queue_id, const HistoryQuery& query);
   void add_queue_state(std::uint64_t queue_id, const PendingWrite& write, TimePoint now,
                        std::optional<QueueState>& state) const;
+  static void add_earlier_tickets(const Queue& queue, const PendingWrite& write, TimePoint now,
+                                  QueueState& state);
   void add_delays(std::uint64_t queue_id, const HistoryQuery& query, TimePoint now,
                   KeyHistory& delays) const;
 

@@ -1,6 +1,7 @@
 #include "node/services/list_service.h"
 
 #include "node/services/multipart_service.h"
+#include "node/services/stalled_write_lookup.h"
 #include "node/services/version_scan.h"
 
 namespace dodeca {
@@ -11,23 +12,44 @@ constexpr Duration kMaxScanDuration = 500ms;
 // Half of the timeout of a gateway's request, so that no scan runs for an expired one.
 constexpr Duration kMaxQueueDuration = 5s;
 
-Result<ListResponse> scan_store(Store& store, const ClusterMap& map, const ShardTable& table,
+Result<ListResponse> scan_store(Store& store, const ClusterMap& map, ShardTable& table,
                                 const ListRequest& request) {
   std::vector<GroupId> synced_groups;
   for (const auto& [group, shard] : table.get_states()) {
     if (shard->role == ShardRole::kOwner && shard->is_synced()) synced_groups.push_back(group);
   }
-  return scan_index(
-      map, synced_groups, request, [&](std::string_view first_name, const VersionVisitor& visitor) {
-        // Like a saved tombstone, such a key is not listed, but counts toward the limit of the
-        // step.
-        const auto skip_key = [&](GroupId group, std::string name) {
-          return visitor(group,
-                         {.index_name = std::move(name), .is_saved = true, .is_tombstone = true});
-        };
-        return store.scan_version_summaries(request.bucket, request.kind, first_name, visitor,
-                                            skip_key);
-      });
+  Status status;
+  const auto check_dispute = [&](GroupId group, const VersionSummary& version) {
+    const ShardState* shard = table.find_state(group);
+    if (request.kind == KeyKind::kUpload || shard == nullptr ||
+        (!version.has_staged_writes && !table.may_lack_stages(*shard))) {
+      return false;
+    }
+    const Result<bool> is_disputed = is_below_rebase(
+        store, shard->id, parse_index_name(request.bucket, request.kind, version.index_name),
+        version.tag);
+    if (!is_disputed) status = Failure(is_disputed.error());
+    return is_disputed == true;
+  };
+  const auto scan = [&](std::string_view first_name, const VersionVisitor& visitor) {
+    const auto visit_version = [&](GroupId group, VersionSummary&& version) {
+      const bool is_disputed = !version.is_saved && check_dispute(group, version);
+      return visitor(group, std::move(version), is_disputed);
+    };
+    // Like a saved tombstone, such a key is not listed, but counts toward the limit of the step.
+    const auto skip_key = [&](GroupId group, std::string name) {
+      VersionSummary version{.index_name = std::move(name),
+                             .is_saved = true,
+                             .is_tombstone = true,
+                             .has_staged_writes = true};
+      const bool is_disputed = check_dispute(group, version);
+      return visitor(group, std::move(version), is_disputed);
+    };
+    return store
+        .scan_version_summaries(request.bucket, request.kind, first_name, visit_version, skip_key)
+        .and_then([&] { return status; });
+  };
+  return scan_index(map, synced_groups, request, scan);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "codec/layout.h"
 #include "node/repair/block_recovery.h"
+#include "node/services/stalled_write_lookup.h"
 #include "runtime/disk.h"
 
 namespace dodeca {
@@ -68,8 +69,11 @@ Task<Result<GetTagResponse>> ReadService::handle_request(const GetTagRequest& re
     GetTagResponse response{shard.is_synced(), std::move(state->highest_tag),
                             state->has_staged_writes || node_.table.may_lack_stages(shard)};
     if (request.history_query) {
+      const auto stored =
+          look_up_stored_state(node_, shard, request.key, request.history_query->queue_entry);
+      DODECA_RETURN_IF_ERROR(stored);
       response.history = node_.key_histories.answer_query(
-          request, shard.creation_time, node_.connection.get_runtime().get_time());
+          request, *stored, node_.connection.get_runtime().get_time());
     }
     return response;
   };
@@ -81,8 +85,15 @@ Task<Result<ReadResponse>> ReadService::handle_request(const ReadRequest& reques
   const auto find_record = [&](ShardState& shard) -> Result<ReadResponse> {
     auto write = node_.store.find_highest_version(shard.id, request.key);
     DODECA_RETURN_IF_ERROR(write);
-    if (!*write) return ReadResponse{shard.is_synced()};
-    return ReadResponse{shard.is_synced(), std::move((*write)->record), (*write)->has_pieces};
+    const Result<bool> is_disputed =
+        is_highest_record_disputed(node_, shard, request.key, *write ? &(*write)->record : nullptr);
+    DODECA_RETURN_IF_ERROR(is_disputed);
+    ReadResponse response{.is_synced = shard.is_synced(), .is_disputed = *is_disputed};
+    if (*write) {
+      response.record = std::move((*write)->record);
+      response.has_pieces = (*write)->has_pieces;
+    }
+    return response;
   };
   Result<ReadResponse> response =
       co_await node_.run_fenced_lookup(request.header, find_record, deadline);

@@ -26,7 +26,7 @@ Result<ListResponse> scan_index(const ClusterMap& map, const std::vector<GroupId
 
   std::optional<std::string> seek_name = std::max(request.first_name, request.prefix);
   std::size_t visit_count = 0;
-  const VersionVisitor visitor = [&](GroupId group, VersionSummary&& version) {
+  const VersionVisitor visitor = [&](GroupId group, VersionSummary&& version, bool is_disputed) {
     const std::string& name = version.index_name;
     if (!name.starts_with(request.prefix)) return false;
     if (response.versions.size() == request.max_version_count || ++visit_count > kMaxVisitCount) {
@@ -36,13 +36,14 @@ Result<ListResponse> scan_index(const ClusterMap& map, const std::vector<GroupId
     const bool is_register = request.kind == KeyKind::kUpload &&
                              parse_index_name(request.bucket, request.kind, name).is_register();
     // An unsaved tombstone may hide a version that a later read still returns, so it is reported.
-    if ((version.is_tombstone && (version.is_saved || is_register)) ||
+    if ((version.is_tombstone && (version.is_saved || is_register) && !is_disputed) ||
         !std::ranges::binary_search(response.groups, group)) {
       return true;
     }
-    const ListedVersion& listed = response.versions.emplace_back(ListedVersion{
-        std::move(version.index_name), std::move(version.tag), version.is_tombstone, version.size,
-        std::move(version.etag), version.modification_time, std::move(version.extension)});
+    const ListedVersion& listed = response.versions.emplace_back(
+        ListedVersion{std::move(version.index_name), std::move(version.tag), version.is_tombstone,
+                      version.size, std::move(version.etag), version.modification_time,
+                      std::move(version.extension), is_disputed});
     const auto common_prefix = find_common_prefix(get_object_name(request.kind, listed.name),
                                                   request.prefix, request.delimiter);
     if (listed.is_tombstone || !common_prefix) return true;

@@ -6,8 +6,8 @@
 
 namespace dodeca {
 
-// Returns false to end the scan.
-using VersionVisitor = std::function<bool(GroupId, VersionSummary&&)>;
+// Returns false to end the scan. See ListedVersion for `is_disputed`.
+using VersionVisitor = std::function<bool(GroupId, VersionSummary&&, bool is_disputed)>;
 // Visits the highest version of each key of the bucket by ascending name, from `first_name` on.
 using IndexScanner = std::function<Status(std::string_view first_name, const VersionVisitor&)>;
 

@@ -4,6 +4,8 @@
 #include "common/rare_path.h"
 #include "node/services/multipart_service.h"
 #include "node/services/request_validation.h"
+#include "node/services/stalled_write_lookup.h"
+#include "record/rebase.h"
 #include "record/version_history.h"
 
 namespace dodeca {
@@ -46,6 +48,22 @@ std::optional<KeyState> confirm_dropped_version(const ClusterMap& map, Store& st
   if (!write || *write) return std::nullopt;
   Result<KeyState> state = store.find_key_state(shard, record.key);
   return state ? std::optional(std::move(*state)) : std::nullopt;
+}
+
+std::optional<ObjectKey> find_disputable_key(const ClusterMap& map, const WriteRecord& record) {
+  if (record.key.kind != KeyKind::kObject || !record.version ||
+      record.version->kind == WriteKind::kWithdrawal || !is_disputable(&record)) {
+    return std::nullopt;
+  }
+  if (map.find_versioning(record.key.bucket) == nullptr) return record.key;
+  return find_version_key(record);
+}
+
+// `key` is the result of find_disputable_key.
+Result<bool> is_commit_disputed(Store& store, ShardId shard, const ObjectKey& key, const Tag& tag) {
+  Result<bool> is_disputed = is_below_rebase(store, shard, key, tag);
+  if (is_disputed != false || key.kind == KeyKind::kObject) return is_disputed;
+  return is_below_rebase(store, shard, make_head_key(key), tag);
 }
 
 }  // namespace
@@ -122,8 +140,17 @@ Result<WriteService::WriteLookup> WriteService::look_up_write(const ShardState& 
   std::optional<KeyState> state =
       confirm_dropped_version(*node_.connection.get_map(), node_.store, shard.id, request.record);
   if (!state && request.is_repeated) state = confirm_write(node_.store, shard.id, request.record);
-  return WriteLookup{shard.is_synced(), node_.table.may_lack_stages(shard), shard.creation_time,
-                     std::move(state)};
+  const auto stored_state =
+      look_up_stored_state(node_, shard, request.record.key, request.queue_entry);
+  DODECA_RETURN_IF_ERROR(stored_state);
+  Result<bool> is_disputed = false;
+  if (state) {
+    if (const auto key = find_disputable_key(*node_.connection.get_map(), request.record))
+      is_disputed = is_commit_disputed(node_.store, shard.id, *key, request.record.version->tag);
+    DODECA_RETURN_IF_ERROR(is_disputed);
+  }
+  return WriteLookup{shard.is_synced(), node_.table.may_lack_stages(shard), *stored_state,
+                     std::move(state), *is_disputed};
 }
 
 Status WriteService::submit_write(PutWriteRequest&& request, Result<WriteLookup>&& lookup,
@@ -134,7 +161,7 @@ Status WriteService::submit_write(PutWriteRequest&& request, Result<WriteLookup>
   DODECA_RETURN_IF_ERROR(check_write_allowed(*map, request));
   const TimePoint now = node_.connection.get_runtime().get_time();
   const std::optional<KeyHistoryTable::Stage> stage =
-      node_.key_histories.add_stage(request, lookup->ownership_time, now);
+      node_.key_histories.add_stage(request, lookup->stored_state, now);
   const std::optional<KeyHistoryTable::Commit> commit =
       KeyHistoryTable::prepare_commit(request, now);
   PutWriteResponse response{.is_synced = lookup->is_synced};
@@ -145,6 +172,7 @@ Status WriteService::submit_write(PutWriteRequest&& request, Result<WriteLookup>
     response.has_pieces = true;
     response.highest_tag = std::move(lookup->confirmed_state->highest_tag);
     response.has_other_versions = true;  // At worst, this costs a needless "saved" notice.
+    response.is_disputed = lookup->is_disputed;
     update_key_history(stage, commit, response);
     responder.send_reply(response);
     return {};
@@ -164,6 +192,8 @@ Status WriteService::submit_write(PutWriteRequest&& request, Result<WriteLookup>
       stage,
       commit,
       std::move(response),
+      find_disputable_key(*map, request.record),
+      request.is_write_back,
       request.should_repair ? std::make_unique<WriteRecord>(request.record) : nullptr,
       node_.store.submit_write(request.header.shard, std::move(request.record), request.blocks,
                                options)};
@@ -202,7 +232,7 @@ void WriteService::finish_write(PendingWrite& write, Result<MutationResult>&& re
   if (!response.has_pieces && write.record_to_repair) {
     return tasks_.spawn(repair_for_writer(std::move(write)));
   }
-  send_response(write);
+  complete_response(write);
 }
 
 void WriteService::update_key_history(const std::optional<KeyHistoryTable::Stage>& stage,
@@ -225,11 +255,36 @@ Task<> WriteService::repair_for_writer(PendingWrite write) {
     write.response.has_pieces =
         (co_await repairer_.repair_write_now(id, std::move(record))).value_or(false);
   }
-  send_response(write);
+  complete_response(write);
+}
+
+void WriteService::complete_response(PendingWrite& write) {
+  const PutWriteResponse& response = write.response;
+  Result<bool> is_disputed = false;
+  // A rebase is staged or above the commit. That of a version key follows one of the head.
+  const bool needs_lookup =
+      write.disputable_key &&
+      (write.is_write_back || !response.is_free_of_stages || !response.highest_tag ||
+       response.highest_tag->get_record_id() != write.commit->tag.id);
+  if (needs_lookup && !node_.store.try_lookups([&] { is_disputed = look_up_dispute(write); }))
+    return tasks_.spawn(complete_delayed_response(std::move(write)));
+  send_response(write, is_disputed);
+}
+
+Task<> WriteService::complete_delayed_response(PendingWrite write) {
+  send_response(write, co_await node_.store.run_lookups([&] { return look_up_dispute(write); }));
+}
+
+Result<bool> WriteService::look_up_dispute(const PendingWrite& write) {
+  const Ticket& tag = write.commit->tag;
+  return is_commit_disputed(node_.store, write.header.shard, *write.disputable_key,
+                            {tag.epoch, tag.counter, tag.id});
 }
 
 // A pull under a newer map may have run before the write became visible, and missed it.
-void WriteService::send_response(PendingWrite& write) {
+void WriteService::send_response(PendingWrite& write, const Result<bool>& is_disputed) {
+  if (!is_disputed) return write.responder.send_error(is_disputed.error());
+  write.response.is_disputed = *is_disputed;
   write.responder.send_reply(node_.table.check_fence(write.header).map([&](ShardState* /*shard*/) {
     return std::move(write.response);
   }));

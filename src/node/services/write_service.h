@@ -18,8 +18,9 @@ class WriteService {
   struct WriteLookup {
     bool is_synced = false;
     bool may_lack_stages = true;
-    TimePoint ownership_time;
+    KeyHistoryTable::StoredState stored_state;
     std::optional<KeyState> confirmed_state;  // Set if the store has the repeated write.
+    bool is_disputed = false;                 // Only with `confirmed_state`.
   };
   // A write that the store has queued.
   struct PendingWrite {
@@ -29,6 +30,9 @@ class WriteService {
     std::optional<KeyHistoryTable::Stage> stage;
     std::optional<KeyHistoryTable::Commit> commit;
     PutWriteResponse response;
+    // Of a disputable commit: its version key, or else its key.
+    std::optional<ObjectKey> disputable_key;
+    bool is_write_back = false;
     std::unique_ptr<WriteRecord> record_to_repair;  // Null unless the request has should_repair.
     Future<Result<MutationResult>> mutation;
   };
@@ -49,7 +53,11 @@ class WriteService {
   void update_key_history(const std::optional<KeyHistoryTable::Stage>& stage,
                           const std::optional<KeyHistoryTable::Commit>& commit,
                           PutWriteResponse& response);
-  void send_response(PendingWrite& write);
+  // Adds the dispute, which must be looked up after the store has applied the write.
+  void complete_response(PendingWrite& write);
+  Task<> complete_delayed_response(PendingWrite write);
+  Result<bool> look_up_dispute(const PendingWrite& write);
+  void send_response(PendingWrite& write, const Result<bool>& is_disputed);
 
   const ServiceContext node_;
   RecordPuller& puller_;

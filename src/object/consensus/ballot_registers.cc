@@ -1,7 +1,6 @@
 #include "object/consensus/ballot_registers.h"
 
 #include "cluster/owner_round.h"
-#include "object/read/quorum_read.h"
 #include "object/rounds/commit_round.h"
 #include "record/register_key.h"
 
@@ -19,6 +18,7 @@ TimePoint BallotRegisters::compute_round_deadline() const {
 
 bool BallotRegisters::refresh_horizon() {
   const Epoch previous_horizon = std::exchange(horizon_, get_checkpoint_horizon());
+  if (horizon_ != previous_horizon) settled_tag_.reset();
   return horizon_ != previous_horizon;
 }
 
@@ -27,8 +27,20 @@ bool BallotRegisters::is_record_collected(const std::optional<WriteRecord>& reco
 }
 
 Task<Result<std::optional<WriteRecord>>> BallotRegisters::read_record(ObjectKey key) {
+  const bool is_own_key = key == writer_.key;
+  auto record = co_await run_round([&](const GroupRoute& route, bool /*is_repeated*/) {
+    return read_highest_record(context_, route, key,
+                               {.settled_tag = is_own_key ? settled_tag_ : std::nullopt});
+  });
+  if (record && is_own_key) settled_tag_ = *record ? (*record)->version->tag : Tag();
+  co_return record;
+}
+
+Task<Result<std::optional<WriteRecord>>> BallotRegisters::read_unsettled_record(
+    SlotSet initial_slots) {
   co_return co_await run_round([&](const GroupRoute& route, bool /*is_repeated*/) {
-    return read_highest_record(context_, route, key);
+    return read_highest_record(context_, route, writer_.key,
+                               {.initial_slots = initial_slots, .ignores_disputes = true});
   });
 }
 

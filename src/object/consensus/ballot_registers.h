@@ -1,7 +1,7 @@
 #pragma once
 
 #include "object/consensus/key_paxos.h"
-#include "object/read/row_fetch.h"
+#include "object/read/quorum_read.h"
 
 namespace dodeca {
 
@@ -26,6 +26,8 @@ class BallotRegisters {
 
   // The result may be a tombstone.
   Task<Result<std::optional<WriteRecord>>> read_record(ObjectKey key);
+  // The same for the key of the writer, without a settlement. It asks `initial_slots` first.
+  Task<Result<std::optional<WriteRecord>>> read_unsettled_record(SlotSet initial_slots = {});
   // Returns the highest ballot, or Tag{}.
   Task<Result<Tag>> read_promise();
   // Also returns the tag of the register, which directly follows its ballot.
@@ -70,6 +72,8 @@ class BallotRegisters {
   Quorum quorum_;
   Epoch horizon_ = 0;
   Tag own_ballot_;
+  // Of the last read of the writer's key under `horizon_`. A settlement would preempt the ballot.
+  std::optional<Tag> settled_tag_;
 };
 
 }  // namespace dodeca

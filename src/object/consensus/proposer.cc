@@ -1,9 +1,11 @@
 #include "object/consensus/proposer.h"
 
+#include "cluster/clock_round.h"
 #include "object/consensus/version_derivation.h"
 #include "object/rounds/write_id.h"
 #include "object/versioning/version_label.h"
 #include "record/index_name.h"
+#include "record/rebase.h"
 #include "record/upload_tombstone.h"
 
 namespace dodeca {
@@ -74,13 +76,40 @@ Task<Status> Proposer::write_guard(Tag base) {
 void Proposer::append_own_entry(Version version, bool has_stored_base) {
   const WriteRecord* base = paxos.find_object();
   const bool has_reserved_id = requester != nullptr && requester->get_reserved_version();
+  std::optional<VersionId> min_base_id;
+  // The version of a stalled write that the owners have forgotten can still appear.
+  if (const std::optional<WriteRecord>& write = paxos.get_acceptance().last_write;
+      is_rebase(write) && write->version->tag < version.tag) {
+    min_base_id = get_history_id(write->version->tag, {});
+  }
   label_version(*connection.get_map(), record.key, version,
                 has_reserved_id ? requester->get_reserved_version()->id
                                 : derive_history_id(base != nullptr ? &*base->version : nullptr,
-                                                    version.tag.get_record_id()));
+                                                    version.tag.get_record_id(), min_base_id));
   WriteRecord write = record;
   write.version = std::move(version);
   paxos.append_own_entry(std::move(write), has_stored_base);
+}
+
+WriteRecord Proposer::repeat_latest_record() const {
+  const WriteRecord* object = paxos.find_object();
+  WriteRecord copy = object != nullptr ? *object : WriteRecord{.version = Version{{}, true}};
+  copy.key = record.key;
+  if (copy.key.kind == KeyKind::kObject &&
+      connection.get_map()->find_versioning(copy.key.bucket) == nullptr) {
+    return copy;
+  }
+  if (object != nullptr) copy.version->extension = make_explicit_extension(*copy.version);
+  if (copy.key.kind == KeyKind::kObject) copy.version->extension.modify_value().is_link = true;
+  return copy;
+}
+
+Task<Result<WriteId>> Proposer::draw_copy_id() const {
+  if (needs_cluster_time(connection))
+    DODECA_CO_RETURN_IF_ERROR(co_await read_cluster_time(connection, record.key));
+  WriteId id = draw_record_id();
+  correct_id_timestamp(id, connection.get_clock());
+  co_return id;
 }
 
 WriteId Proposer::draw_record_id() const {

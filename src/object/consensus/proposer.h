@@ -9,7 +9,9 @@ namespace dodeca {
 
 // The state of one command's proposer, and the rounds that the driver and the commands share.
 struct Proposer {
-  explicit Proposer(ReadContext& read_context) : context(read_context) {}
+  explicit Proposer(ReadContext& read_context,
+                    BallotRegisters::Quorum quorum = BallotRegisters::Quorum::kWrite)
+      : context(read_context), registers(context, record, quorum) {}
   Proposer(const Proposer&) = delete;
 
   // For a command without a staged write: gives `record` a new id and the present epoch.
@@ -28,7 +30,11 @@ struct Proposer {
   Task<Status> write_guard(Tag base);
   // Makes `record`, with `version`, the own entry.
   void append_own_entry(Version version, bool has_stored_base);
+  // Returns the object, or else a tombstone, for a copy that only the proposer's key gets.
+  WriteRecord repeat_latest_record() const;
   WriteId draw_record_id() const;
+  // Likewise for a copy, whose successors take their dates from its id.
+  Task<Result<WriteId>> draw_copy_id() const;
   Epoch get_group_write_horizon() const;
 
   ReadContext& context;
@@ -37,7 +43,7 @@ struct Proposer {
   WriteRecord record;
   Requester* requester = nullptr;
   ArrivalOrder* arrival_order = nullptr;  // Of `record`, if that is staged.
-  BallotRegisters registers{context, record};
+  BallotRegisters registers;
   KeyPaxos paxos;
 };
 

@@ -1,14 +1,13 @@
 #include "object/consensus/write_recovery.h"
 
-#include "cluster/clock_round.h"
 #include "cluster/owner_round.h"
 #include "common/rare_path.h"
+#include "object/consensus/commands/rebase.h"
 #include "object/consensus/version_derivation.h"
 #include "object/rounds/stage_round.h"
 #include "object/rounds/write_back_round.h"
-#include "object/rounds/write_id.h"
+#include "record/rebase.h"
 #include "record/tag_revision.h"
-#include "record/version_history.h"
 
 namespace dodeca {
 namespace {
@@ -58,12 +57,10 @@ Task<Status> stage_copy(Proposer& proposer, WriteRecord write, Tag tag, std::uin
   // A copy that repeats a re-encoding differs from the object in its blobs, and yet is not void.
   const bool repeats_reencoding =
       write.version->kind == WriteKind::kReencoding && write.version->tag == tag;
-  if (needs_cluster_time(proposer.connection))
-    DODECA_CO_RETURN_IF_ERROR(co_await read_cluster_time(proposer.connection, write.key));
-  WriteId id = proposer.draw_record_id();
-  correct_id_timestamp(id, proposer.connection.get_clock());
+  const Result<WriteId> id = co_await proposer.draw_copy_id();
+  DODECA_CO_RETURN_IF_ERROR(id);
   WriteRecord copy =
-      make_write_copy(std::move(write), id, proposer.record.begin_epoch, std::move(tag), counter);
+      make_write_copy(std::move(write), *id, proposer.record.begin_epoch, std::move(tag), counter);
   if (repeats_reencoding) copy.version->kind = WriteKind::kReencoding;
   DODECA_CO_RETURN_IF_ERROR(
       co_await proposer.registers.run_round([&](const GroupRoute& route, bool) {
@@ -83,7 +80,10 @@ Task<Result<bool>> renew_write(Proposer& proposer) {
   count_rare_path("conditional write renews another");
   const WriteRecord& write = *proposer.paxos.get_acceptance().last_write;
   const Tag& tag = write.version->tag;
-  const Status status = co_await stage_copy(proposer, write, tag, get_last_revision_counter(tag));
+  const Status status = co_await (
+      is_rebase(write) ? renew_rebase(proposer)
+                       : stage_copy(proposer, write, tag, get_last_revision_counter(tag)));
+  if (has_error_code(status, ErrorCode::kAlreadyExists)) co_return false;
   if (!has_error_code(status, ErrorCode::kFailedPrecondition))
     co_return status.map([] { return true; });
   // The next ballot shows whether a later write has freed the pieces.
@@ -95,21 +95,8 @@ Task<Result<bool>> cancel_write(Proposer& proposer) {
   count_rare_path("conditional write cancels one without pieces");
   const std::optional<Tag> tag = proposer.paxos.cancel_last_write();
   if (!tag) co_return true;
-  const WriteRecord* object = proposer.paxos.find_object();
-  WriteRecord base = object != nullptr
-                         ? *object
-                         : WriteRecord{.key = proposer.record.key, .version = Version{{}, true}};
-  // The copy repeats the base in this key alone.
-  base.key = proposer.record.key;
-  if (base.key.kind == KeyKind::kObject &&
-      proposer.connection.get_map()->find_versioning(base.key.bucket) != nullptr) {
-    if (object != nullptr) base.version->extension = make_explicit_extension(*base.version);
-    base.version->extension.modify_value().is_link = true;
-  } else if (base.key.kind == KeyKind::kVersion && object != nullptr) {
-    base.version->extension = make_explicit_extension(*base.version);
-  }
-  const Status status =
-      co_await stage_copy(proposer, std::move(base), *tag, get_last_revision_counter(*tag) + 1);
+  const Status status = co_await stage_copy(proposer, proposer.repeat_latest_record(), *tag,
+                                            get_last_revision_counter(*tag) + 1);
   if (!has_error_code(status, ErrorCode::kFailedPrecondition))
     co_return status.map([] { return true; });
   co_return make_interruption_error("the object is lost; delete or overwrite it");

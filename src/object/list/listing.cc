@@ -16,7 +16,7 @@ constexpr double kMaxScale = 1e6;
 // A key that at least one owner has reported.
 struct Candidate {
   std::string name;
-  bool is_disputed = false;  // No quorum agrees on its highest version.
+  bool is_disputed = false;  // No quorum agrees on its highest version, or it may be void.
   bool is_live_on_any_owner = false;
   bool is_delete_marker = false;
   Result<std::optional<ListEntry>> entry;  // Empty if the key is deleted.
@@ -28,7 +28,9 @@ Candidate make_candidate(std::span<ListedVersion> versions, std::size_t quorum_s
   ListedVersion& highest = versions.front();
   Candidate candidate{
       .name = highest.name,
-      .is_disputed = versions.size() < quorum_size || versions[quorum_size - 1].tag != highest.tag,
+      .is_disputed = versions.size() < quorum_size ||
+                     versions[quorum_size - 1].tag != highest.tag ||
+                     std::ranges::any_of(versions, &ListedVersion::is_disputed),
       .is_live_on_any_owner = !std::ranges::all_of(versions, &ListedVersion::is_tombstone),
       .is_delete_marker = highest.extension->is_delete_marker};
   if (!highest.is_tombstone) {

@@ -2,6 +2,7 @@
 
 #include "common/rare_path.h"
 #include "object/cache/cached_read.h"
+#include "object/consensus/dispute_settlement.h"
 #include "object/read/version_resolver.h"
 #include "record/register_key.h"
 #include "record/version_history.h"
@@ -22,8 +23,9 @@ class ReadAttempt {
         blob_reader_(context, route, parameters.range),
         resolver_(context, route, parameters.key, blob_reader_) {}
 
-  // Asks `initial_slots` first.
-  Task<Result<ReadResult>> run(SlotSet initial_slots);
+  Task<Result<ReadResult>> run(const ResolutionOptions& resolution);
+  // Set if the attempt failed because its result needs a settlement. Tag{} is an absent key.
+  const std::optional<Tag>& get_disputed_tag() const { return disputed_tag_; }
   // Set if the attempt failed because the chosen version could not be decoded.
   std::optional<Tag> get_undecodable_tag() const { return undecodable_tag_; }
   SlotSet get_superseding_slots() const { return resolver_.get_superseding_slots(); }
@@ -33,6 +35,7 @@ class ReadAttempt {
 
  private:
   Task<Status> check_not_overtaken();
+  Status check_not_disputed(const WriteRecord* record, const ResolutionOptions& resolution);
 
   ReadContext& context_;
   const GroupRoute& route_;
@@ -40,6 +43,7 @@ class ReadAttempt {
   BlobReader blob_reader_;
   VersionResolver resolver_;
   std::optional<Tag> undecodable_tag_;
+  std::optional<Tag> disputed_tag_;
   bool is_overtaken_ = false;
 };
 
@@ -59,8 +63,19 @@ Task<Status> ReadAttempt::check_not_overtaken() {
                        "later writes have overtaken each version that the read has found");
 }
 
-Task<Result<ReadResult>> ReadAttempt::run(SlotSet initial_slots) {
-  DODECA_CO_RETURN_IF_ERROR(co_await resolver_.collect_records(initial_slots));
+// Requires: 8 owners have `record`.
+Status ReadAttempt::check_not_disputed(const WriteRecord* record,
+                                       const ResolutionOptions& resolution) {
+  if (!resolver_.is_disputed() || resolution.ignores_disputes) return {};
+  const Tag tag = record != nullptr ? record->version->tag : Tag();
+  if (tag == resolution.settled_tag) return {};
+  disputed_tag_ = tag;
+  return make_error(ErrorCode::kUnavailable,
+                    "a rebase may replace each version that the read has found");
+}
+
+Task<Result<ReadResult>> ReadAttempt::run(const ResolutionOptions& resolution) {
+  DODECA_CO_RETURN_IF_ERROR(co_await resolver_.collect_records(resolution.initial_slots));
   WriteRecord* record = resolver_.choose_record();
   ReadResult result;
   if (record != nullptr) {
@@ -85,6 +100,7 @@ Task<Result<ReadResult>> ReadAttempt::run(SlotSet initial_slots) {
         DODECA_CO_RETURN_IF_ERROR(co_await check_not_overtaken());
     }
   }
+  DODECA_CO_RETURN_IF_ERROR(check_not_disputed(record, resolution));
   const bool is_head = parameters_.key.kind == KeyKind::kObject;
   if (record == nullptr ||
       (!parameters_.returns_tombstone &&
@@ -106,18 +122,24 @@ Task<Result<ReadResult>> ReadAttempt::run(SlotSet initial_slots) {
 Task<Result<ReadResult>> read_under_route(ReadContext& context, const GroupRoute& route,
                                           const ReadParameters& parameters) {
   std::optional<Tag> previous_tag;
-  SlotSet superseding_slots;
+  ResolutionOptions resolution = parameters.resolution;
   for (int attempt_count = 1;; ++attempt_count) {
     ReadAttempt attempt(context, route, parameters);
-    Result<ReadResult> result = co_await attempt.run(superseding_slots);
+    Result<ReadResult> result = co_await attempt.run(resolution);
     const std::optional<Tag> tag = attempt.get_undecodable_tag();
-    if ((!tag && !attempt.is_overtaken()) || has_error_code(result, ErrorCode::kOverloaded))
+    const std::optional<Tag>& disputed_tag = attempt.get_disputed_tag();
+    if ((!tag && !disputed_tag && !attempt.is_overtaken()) ||
+        has_error_code(result, ErrorCode::kOverloaded))
       co_return result;
-    superseding_slots = attempt.get_superseding_slots();
+    const SlotSet superseding_slots = resolution.initial_slots = attempt.get_superseding_slots();
     const bool has_timed_out = attempt_count >= kMinAttemptCount &&
                                context.connection.get_runtime().get_time() >= parameters.deadline;
-    if (attempt.is_overtaken()) {
+    if (disputed_tag || attempt.is_overtaken()) {
       if (has_timed_out) co_return result;
+      if (!disputed_tag) continue;
+      const Result<bool> is_valid = co_await settle_dispute(context, parameters.key, *disputed_tag);
+      DODECA_CO_RETURN_IF_ERROR(is_valid);
+      if (*is_valid) resolution.settled_tag = disputed_tag;
       continue;
     }
     if ((tag == previous_tag && superseding_slots.empty()) || has_timed_out) {
@@ -130,11 +152,15 @@ Task<Result<ReadResult>> read_under_route(ReadContext& context, const GroupRoute
 }
 
 Task<Result<std::optional<WriteRecord>>> read_highest_record(ReadContext& context,
-                                                             const GroupRoute& route,
-                                                             ObjectKey key) {
+                                                             const GroupRoute& route, ObjectKey key,
+                                                             ResolutionOptions resolution) {
   const TimePoint deadline = context.connection.get_runtime().get_time() + kRetryTimeout;
-  const ReadParameters parameters{key, kEmptyRange, deadline, /*should_cache_rows=*/false,
-                                  /*returns_tombstone=*/true};
+  const ReadParameters parameters{key,
+                                  kEmptyRange,
+                                  deadline,
+                                  /*should_cache_rows=*/false,
+                                  /*returns_tombstone=*/true,
+                                  std::move(resolution)};
   Result<ReadResult> result = co_await read_under_route(context, route, parameters);
   if (has_error_code(result, ErrorCode::kNotFound)) co_return std::nullopt;
   DODECA_CO_RETURN_IF_ERROR(result);

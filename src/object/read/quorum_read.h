@@ -13,12 +13,21 @@ struct ReadResult {
   std::uint64_t prefetch_end = 0;  // See BlobReader.
 };
 
+// Only the rules of docs/protocol/rebase.md need other values.
+struct ResolutionOptions {
+  SlotSet initial_slots;  // Are asked first.
+  // Of a version that a read has returned, or Tag{} for an absent key. It needs no settlement.
+  std::optional<Tag> settled_tag;
+  bool ignores_disputes = false;  // Nothing may follow from the result.
+};
+
 struct ReadParameters {
   const ObjectKey& key;
   ByteRange range;
   TimePoint deadline;
   bool should_cache_rows = true;
   bool returns_tombstone = false;
+  ResolutionOptions resolution;
 };
 
 // Finds the latest version of `key`, makes sure that no later read returns an older one, and
@@ -29,8 +38,8 @@ Task<Result<ReadResult>> read_latest_version(ReadContext& context, const ObjectK
 
 // The same under one changed_epoch and without bytes. The result may be a tombstone.
 Task<Result<std::optional<WriteRecord>>> read_highest_record(ReadContext& context,
-                                                             const GroupRoute& route,
-                                                             ObjectKey key);
+                                                             const GroupRoute& route, ObjectKey key,
+                                                             ResolutionOptions resolution = {});
 
 // The read from the owners, under one changed_epoch, of which both consist.
 Task<Result<ReadResult>> read_under_route(ReadContext& context, const GroupRoute& route,

@@ -42,6 +42,7 @@ Task<Status> VersionResolver::collect_records(SlotSet initial_slots) {
     if (response.record && !is_valid_version(*response.record, key_))
       return ReplyOutcome::kExhausted;
     blob_reader_.take_blocks(slot, response);
+    has_dispute_ |= response.is_disputed;
     responses_[slot] = std::move(response);
     return responses_[slot].is_synced ? ReplyOutcome::kAccepted : ReplyOutcome::kRetry;
   };
@@ -122,6 +123,7 @@ Task<Status> VersionResolver::write_back() {
        .initial_slots = get_responsive_slots(connection, route_, kStalledDuration) - accepted_slots,
        .retry_deadline = deadline_},
       has_confirmed_pieces, [this](SlotIndex slot, const PutWriteResponse& response) {
+        has_dispute_ |= response.is_disputed;
         if (response.highest_tag > record_->version->tag) superseding_slots_.insert(slot);
       });
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "object/read/blob_reader.h"
+#include "record/rebase.h"
 
 namespace dodeca {
 
@@ -17,6 +18,9 @@ class VersionResolver {
   // Returns the highest of them with the superseded_date of all, or null. It stays valid as long as
   // this object.
   WriteRecord* choose_record();
+
+  // Returns whether a rebase may replace the result of choose_record, by the steps so far.
+  bool is_disputed() const { return has_dispute_ && !is_saved_ && is_disputable(record_); }
 
   // The following require a chosen record.
   bool lacks_blob_list() const { return lacks_blob_list_; }
@@ -45,6 +49,7 @@ class VersionResolver {
   SlotSet piece_slots_;            // The owners that hold `record_` and its pieces.
   SlotSet superseding_slots_;
   bool is_saved_ = false;
+  bool has_dispute_ = false;  // In any response.
   bool lacks_blob_list_ = false;
 };
 

@@ -51,7 +51,7 @@ Task<Status> run_stage_round(ClusterConnection& connection, const GroupRoute& ro
 }
 
 Task<Status> stage_record(ClusterConnection& connection, const GroupRoute& route,
-                          WriteRecord record) {
+                          WriteRecord record, ResponseObserver observe_response) {
   const Version version = *std::exchange(record.version, {});
   record.is_staged_deletion = is_deleted(version) || version.extension->is_link;
   RecordTransfer transfer(connection, /*may_be_stored=*/true);
@@ -61,7 +61,8 @@ Task<Status> stage_record(ClusterConnection& connection, const GroupRoute& route
   }
   Status status;
   do {
-    status = co_await run_stage_round(connection, route, transfer, {.record = record});
+    status =
+        co_await run_stage_round(connection, route, transfer, {.record = record}, observe_response);
   } while (has_error_code(status, ErrorCode::kUnavailable) && transfer.take_repair_progress());
   if (has_error_code(status, ErrorCode::kUnavailable) && transfer.has_lost_blob()) {
     co_return make_lost_blob_error();

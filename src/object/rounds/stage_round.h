@@ -13,6 +13,6 @@ Task<Status> run_stage_round(ClusterConnection& connection, const GroupRoute& ro
 // Stages the committed `record` of another writer. Returns kFailedPrecondition if owners lack
 // pieces of its own blob, or if a linked blob has fewer than 8 pieces.
 Task<Status> stage_record(ClusterConnection& connection, const GroupRoute& route,
-                          WriteRecord record);
+                          WriteRecord record, ResponseObserver observe_response = {});
 
 }  // namespace dodeca

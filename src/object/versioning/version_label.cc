@@ -12,8 +12,9 @@ WallTime add_retention_period(WallTime time, const DefaultRetention& retention) 
 
 }  // namespace
 
-VersionId derive_history_id(const Version* base, const WriteId& unique_id) {
-  std::optional<VersionId> id = find_history_id(base);
+VersionId derive_history_id(const Version* base, const WriteId& unique_id,
+                            std::optional<VersionId> min_base_id) {
+  std::optional<VersionId> id = std::max(find_history_id(base), min_base_id);
   if (!id) return {.write_id = unique_id};
   id->write_id = advance_id(id->write_id, (mix_bits(unique_id.random) >> 24) + 1);
   return *id;

@@ -20,8 +20,10 @@ inline bool may_add_version(const ClusterMap& map, const ObjectKey& key) {
 
 // Returns the history id of a write that directly follows the head `base`, which may be null. It
 // precedes the unconditional writes that supersede `base`. It is unique among the writes that
-// follow `base`, because the id of a deleted one is not reused.
-VersionId derive_history_id(const Version* base, const WriteId& unique_id);
+// follow `base`, because the id of a deleted one is not reused. Requires: `min_base_id` is not
+// above the tag of the write.
+VersionId derive_history_id(const Version* base, const WriteId& unique_id,
+                            std::optional<VersionId> min_base_id = std::nullopt);
 
 // Makes `version`, which has its tag and date, a version of the history of `key`, and a delete
 // marker if it is a tombstone. It does nothing unless `key` is an object of a versioned bucket.

@@ -3,7 +3,6 @@
 #include "cluster/owner_round.h"
 #include "common/rare_path.h"
 #include "object/rounds/notice_round.h"
-#include "object/write/partial_commit.h"
 
 namespace dodeca {
 namespace {
@@ -103,7 +102,7 @@ Task<Result<int>> ArrivalOrder::count_predecessors(OrderedEffect effect, Tag bas
     co_return count;
   }
   if (!summary_.excludes_later_write(keeps_tags_)) co_return make_superseded_error();
-  const Result<bool> should_repeat = co_await finish_stalled_commits();
+  const Result<bool> should_repeat = co_await overtake_stalled_writes(std::move(base_tag));
   co_return should_repeat.map([](bool value) { return value ? 1 : 0; });
 }
 
@@ -113,7 +112,7 @@ Task<Status> ArrivalOrder::wait_for_predecessors() {
   while (true) {
     DODECA_CO_RETURN_IF_ERROR(co_await run_query());
     if (summary_.count_predecessors() == 0) {
-      const Result<bool> should_repeat = co_await finish_stalled_commits();
+      const Result<bool> should_repeat = co_await overtake_stalled_writes({});
       if (should_repeat != true) co_return should_repeat.map([](bool) {});
     }
     co_await wait_for_next_poll(start_time);
@@ -186,16 +185,33 @@ Task<> ArrivalOrder::wait_for_next_poll(TimePoint start_time) {
   return runtime.sleep_for(std::min(delay, kMaxPromptWriteAge));
 }
 
-Task<Result<bool>> ArrivalOrder::finish_stalled_commits() {
-  if (has_finished_stalled_commits_ || !summary_.has_stalled_predecessor()) co_return false;
-  // A stage has not overtaken them.
-  DODECA_CO_RETURN_IF_ERROR(co_await run_query());
-  if (summary_.count_predecessors() > 0) co_return true;
-  count_rare_path("ordered write overtakes a stalled write");
-  const Result<bool> is_finished =
-      co_await write_back_partial_commit(connection_, *key_, make_query());
-  DODECA_CO_RETURN_IF_ERROR(is_finished);
-  has_finished_stalled_commits_ = *is_finished;
+Task<Result<bool>> ArrivalOrder::overtake_stalled_writes(Tag base_tag) {
+  if (!has_overtaken_ && summary_.has_stalled_predecessor()) {
+    count_rare_path("ordered write overtakes a stalled write");
+    // A stage has not overtaken them.
+    DODECA_CO_RETURN_IF_ERROR(co_await run_query());
+    has_overtaken_ = summary_.count_predecessors() == 0;
+    co_return true;
+  }
+  const MapPointer map = connection_.get_map();
+  std::optional<EarlierWrites> writes = summary_.find_earlier_writes(entry_.ticket);
+  if (!writes || map->header.feature_version < kFeatureVersion5) co_return false;
+  // The results of two rounds differ with the owners that answer.
+  const Epoch horizon = map->get_group(get_group_of_key(*map, *key_)).checkpoint.horizon;
+  const bool has_versions = map->find_versioning(key_->bucket) != nullptr;
+  std::erase_if(writes->stalled_tickets, [&](const Ticket& ticket) {
+    return !has_versions || ticket.epoch < horizon ||
+           decided_writes_.stalled_tickets.contains(ticket);
+  });
+  const Tag decided_tag =
+      std::max({base_tag, Tag{horizon}, convert_to_tag(decided_writes_.max_ticket)});
+  // A link can be above a write whose version would still become the latest.
+  if (writes->stalled_tickets.empty() && convert_to_tag(writes->max_ticket) <= decided_tag)
+    co_return false;
+  DODECA_CO_RETURN_IF_ERROR(co_await void_stalled_writes(
+      connection_, *key_, *writes, std::min(entry_.ticket.epoch, map->epoch)));
+  decided_writes_.max_ticket = std::max(decided_writes_.max_ticket, writes->max_ticket);
+  decided_writes_.stalled_tickets.merge(writes->stalled_tickets);
   co_return true;
 }
 

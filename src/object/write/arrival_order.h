@@ -66,14 +66,15 @@ class ArrivalOrder {
   Task<Status> update_summary();
   Task<> wait_for_next_poll(TimePoint start_time);
   // Returns whether the write must read the key again.
-  Task<Result<bool>> finish_stalled_commits();
+  Task<Result<bool>> overtake_stalled_writes(Tag base_tag);
 
   ClusterConnection& connection_;
   Requester* requester_;
   QueueEntry entry_;
   bool is_ticket_fixed_ = false;
   bool keeps_tags_ = false;
-  bool has_finished_stalled_commits_ = false;
+  bool has_overtaken_ = false;    // A query has found a stalled predecessor.
+  EarlierWrites decided_writes_;  // Have taken effect, or never do.
   // Of the last stage.
   std::optional<ObjectKey> key_;
   WriteId record_id_;

@@ -59,6 +59,8 @@ void QueueSummary::add_state(SlotIndex slot, const QueueState& state,
   if (state.has_stalled_predecessor) round_.stalled_slots.insert(slot);
   if (state.has_pending_write) round_.pending_slots.insert(slot);
   round_.max_predecessor_count = std::max(round_.max_predecessor_count, state.predecessor_count);
+  if (state.max_earlier_ticket) round_.max_earlier_tickets.push_back(*state.max_earlier_ticket);
+  round_.stalled_tickets.insert(state.stalled_tickets.begin(), state.stalled_tickets.end());
 
   const bool is_same_ticket =
       std::exchange(ticket_numbers_[slot], state.ticket_number) == state.ticket_number &&
@@ -107,6 +109,19 @@ bool QueueSummary::has_stalled_predecessor() const {
 
 bool QueueSummary::has_pending_write() const {
   return round_.pending_slots.size() >= kSuspicionOwnerCount;
+}
+
+// Of 10 owners, 6 have had both the stage and the last ticket of a write that may commit.
+std::optional<EarlierWrites> QueueSummary::find_earlier_writes(const Ticket& ticket) const {
+  std::vector<Ticket> tickets = round_.max_earlier_tickets;
+  if (std::ssize(tickets) < kSuspicionOwnerCount) return std::nullopt;
+  std::ranges::sort(tickets, std::greater());
+  Ticket previous_ticket = ticket;
+  if (previous_ticket.id.random-- == 0) --previous_ticket.id.timestamp_us;
+  EarlierWrites writes{std::min(tickets[kSuspicionOwnerCount - 1], previous_ticket)};
+  writes.stalled_tickets = {round_.stalled_tickets.begin(),
+                            round_.stalled_tickets.upper_bound(writes.max_ticket)};
+  return writes;
 }
 
 bool QueueSummary::excludes_later_write(bool ignores_tag_revisions) const {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "cluster/cluster_connection.h"
-#include "protocol/node_protocol.h"
+#include "object/write/stalled_writes.h"
 
 namespace dodeca {
 
@@ -23,6 +22,8 @@ class QueueSummary {
   // For these two, see QueueState.
   bool has_stalled_predecessor() const;
   bool has_pending_write() const;
+  // For an ordered write with `ticket`. Returns nothing if no earlier write can have a commit.
+  std::optional<EarlierWrites> find_earlier_writes(const Ticket& ticket) const;
   // Returns whether every write that arrived kMaxPromptWriteAge later has seen the ticket.
   bool excludes_later_write(bool ignores_tag_revisions) const;
   // Returns whether faster responses could not have changed that result.
@@ -43,6 +44,8 @@ class QueueSummary {
     SlotSet overwritten_slots;
     SlotSet superseded_slots;
     std::uint32_t max_predecessor_count = 0;
+    std::vector<Ticket> max_earlier_tickets;
+    std::set<Ticket> stalled_tickets;
   };
 
   void add_state(SlotIndex slot, const QueueState& state, const std::optional<Tag>& highest_tag);

@@ -9,6 +9,7 @@
 #include "object/versioning/version_label.h"
 #include "record/acceptance.h"
 #include "record/index_name.h"
+#include "record/register_key.h"
 #include "record/version_date.h"
 #include "record/withdrawal.h"
 
@@ -42,9 +43,14 @@ Task<Status> TwoRoundWrite::run_attempt(const GroupRoute& route) {
   }
   phase_ = Phase::kCommitting;
   CommitValidation validation(connection_, version_.tag);
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await run_commit_round(connection_, route, transfer_, get_committed_record(),
-                                std::bind_front(&CommitValidation::add_response, &validation)));
+  bool is_disputed = false;
+  const auto observe_response = [&](SlotIndex slot, const PutWriteResponse& response) {
+    validation.add_response(slot, response);
+    is_disputed |= response.is_disputed;
+  };
+  DODECA_CO_RETURN_IF_ERROR(co_await run_commit_round(
+      connection_, route, transfer_, get_committed_record(), std::cref(observe_response)));
+  if (is_disputed) DODECA_CO_RETURN_IF_ERROR(co_await settle_disputed_commit(route));
   read_mark_ = validation.take_mark(route);
   if (transfer_.has_other_versions) {
     WriteRecord record = get_committed_record();
@@ -67,6 +73,15 @@ Task<Status> TwoRoundWrite::check_repeated_commit() {
   co_return position.map([](ArrivalOrder::Position) {});
 }
 
+Task<Status> TwoRoundWrite::settle_disputed_commit(const GroupRoute& route) {
+  count_rare_path("commit is disputed");
+  ReadContext context{connection_};
+  const auto latest = co_await read_highest_record(context, route, record_.key);
+  DODECA_CO_RETURN_IF_ERROR(latest);
+  if (*latest && (*latest)->id == record_.id) co_return Status{};
+  co_return make_error(ErrorCode::kUnavailable, "a later write has overtaken the commit");
+}
+
 // The response promises that the older versions never return, so the later one must be saved first.
 Task<Status> TwoRoundWrite::finish_as_overwritten(const GroupRoute& route) {
   count_rare_path("delayed write counts as overwritten");
@@ -74,6 +89,16 @@ Task<Status> TwoRoundWrite::finish_as_overwritten(const GroupRoute& route) {
   ReadContext context{connection_};
   auto latest = co_await read_highest_record(context, route, record_.key);
   DODECA_CO_RETURN_IF_ERROR(latest);
+  // A rebase is above the ticket too, and overwrites nothing.
+  if (record_.key.kind == KeyKind::kObject &&
+      connection_.get_map()->header.feature_version >= kFeatureVersion5) {
+    const auto rebase = co_await read_highest_record(
+        context, route, make_register_key(record_.key, Register::kRebase));
+    DODECA_CO_RETURN_IF_ERROR(rebase);
+    if (*rebase && (*rebase)->version->tag > version_.tag) {
+      co_return make_error(ErrorCode::kSuperseded, "a later write has overtaken the request");
+    }
+  }
   if (WallTime& time = version_.attributes.modification_time; *latest)
     time = limit_overwritten_date(time, (*latest)->version->attributes);
   // Otherwise a checkpoint has passed the tombstone, or the upload of the part is closed.

@@ -23,6 +23,8 @@ class TwoRoundWrite final : public StagedWrite {
   }
   // For the attempt after a fence. The commit of an earlier one may be on some owners.
   Task<Status> check_repeated_commit();
+  // For a commit that owners have stored below a rebase. Fails unless it is the latest version.
+  Task<Status> settle_disputed_commit(const GroupRoute& route);
   // Saves the version that has overwritten this write, and frees the stage.
   Task<Status> finish_as_overwritten(const GroupRoute& route);
 

@@ -195,19 +195,19 @@ void query_version_summaries(IndexTables& tables, const KeyRange& range,
   const auto skip_row = [&](GroupId group, std::string_view key) {
     return skip_key(group, parse_object_key_name(key));
   };
-  scan_versioned_keys(tables, range, skip_row,
-                      [&](GroupId group, std::string_view key, const ObjectKeyEntry& entry) {
-                        if (auto summary = find_highest_summary(key, entry))
-                          return visitor(group, std::move(*summary));
-                        const std::optional<StoredWrite> write =
-                            query_write(tables, group, entry.versions.back().id);
-                        if (!write) return false;
-                        VersionSummary summary = summarize_version(write->record);
-                        summary.index_name = parse_object_key_name(key);
-                        summary.is_tombstone =
-                            is_listed_as_tombstone(entry, *write->record.version);
-                        return visitor(group, std::move(summary));
-                      });
+  const auto visit_row = [&](GroupId group, std::string_view key, const ObjectKeyEntry& entry) {
+    std::optional<VersionSummary> summary = find_highest_summary(key, entry);
+    if (!summary) {
+      const std::optional<StoredWrite> write = query_write(tables, group, entry.versions.back().id);
+      if (!write) return false;
+      summary = summarize_version(write->record);
+      summary->index_name = parse_object_key_name(key);
+      summary->is_tombstone = is_listed_as_tombstone(entry, *write->record.version);
+    }
+    summary->has_staged_writes = entry.staged_write_count > 0;
+    return visitor(group, std::move(*summary));
+  };
+  scan_versioned_keys(tables, range, skip_row, visit_row);
 }
 
 }  // namespace dodeca::store

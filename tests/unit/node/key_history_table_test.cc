@@ -23,7 +23,7 @@ class KeyHistoryTableTest : public testing::Test {
   }
   PutWriteResponse stage_write(const PutWriteRequest& request) {
     PutWriteResponse response;
-    table_.finish_stage(table_.add_stage(request, start_time_, now_).value(), now_, response);
+    table_.finish_stage(table_.add_stage(request, stored_, now_).value(), now_, response);
     return response;
   }
   Status commit_write(PutWriteRequest request, WriteKind kind = WriteKind::kUnconditional) {
@@ -35,7 +35,7 @@ class KeyHistoryTableTest : public testing::Test {
     return {};
   }
   KeyHistory query_history(HistoryQuery query) {
-    return table_.answer_query({{}, object_, query}, start_time_, now_);
+    return table_.answer_query({{}, object_, query}, stored_, now_);
   }
   QueueState query_state(const PutWriteRequest& stage) {
     const QueueEntry& entry = *stage.queue_entry;
@@ -48,6 +48,7 @@ class KeyHistoryTableTest : public testing::Test {
 
   const ObjectKey object_{BucketId{1}, "key"};
   const TimePoint start_time_{1min};
+  KeyHistoryTable::StoredState stored_{start_time_};
   TimePoint now_{1h};
   KeyHistoryTable table_;
 };

@@ -193,7 +193,7 @@ Result<ListResponse> FakeNode::handle_request(const ListRequest& request) {
       ++scanned_key_count;
       const WriteRecord* highest = find_highest_version(entry->first);
       if (highest != nullptr &&
-          !visitor(get_group_of_key(map_, entry->first), summarize_version(*highest)))
+          !visitor(get_group_of_key(map_, entry->first), summarize_version(*highest), false))
         break;
     }
     return Status{};

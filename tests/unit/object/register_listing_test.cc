@@ -11,7 +11,8 @@ ListResponse scan_uploads(const std::vector<ObjectKey>& stored_keys) {
   const IndexScanner scanner = [&](std::string_view, const VersionVisitor& visitor) {
     for (const ObjectKey& key : stored_keys) {
       if (key.kind != KeyKind::kUpload) continue;
-      if (!visitor(GroupId{0}, {.index_name = make_index_name(key), .is_tombstone = true})) break;
+      if (!visitor(GroupId{0}, {.index_name = make_index_name(key), .is_tombstone = true}, false))
+        break;
     }
     return Status{};
   };

@@ -87,7 +87,7 @@ TEST(RecordFormatTest, FieldsWithoutRulesAreRefused) {
   const std::pair<const char*, std::function<void(WriteRecord&)>> cases[] = {
       {"blob.layout", [](WriteRecord& record) { record.blobs[0].layout = BlobLayout{8}; }},
       {"blob.manifest", [](WriteRecord& record) { record.blobs[0].manifest = TailManifest{{{}}}; }},
-      {"version.kind", [](WriteRecord& record) { record.version->kind = WriteKind{8}; }},
+      {"version.kind", [](WriteRecord& record) { record.version->kind = WriteKind{9}; }},
       {"version.extension", change_extension({.history_id = VersionId{}})},
       {"version.extension", change_extension({.encryption = {EncryptionMode::kClusterKey}})},
       {"version.extension", change_extension({.replication_state = ReplicationState::kPending})},

@@ -351,8 +351,11 @@ class StorePropertyTest : public testing::TestWithParam<int>, public SimulatedSt
                                               }));
     ASSERT_EQ(summaries.size(), actual.size());
     for (std::size_t index = 0; index < actual.size(); ++index) {
-      EXPECT_EQ(summaries[index],
-                std::pair(actual[index].first, summarize_version(actual[index].second)));
+      const auto& [group, record] = actual[index];
+      VersionSummary summary = summarize_version(record);
+      summary.has_staged_writes =
+          store->find_key_state(store->find_shard(group)->id, record.key)->has_staged_writes;
+      EXPECT_EQ(summaries[index], std::pair(group, summary));
     }
     // A scan omits the saved tombstones that have been written back.
     std::erase_if(expected, [&](const auto& version) {

@@ -1,7 +1,7 @@
 """Checks one key's history for linearizability, the order of arrival and its dates."""
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from typing import Optional
 
@@ -21,9 +21,6 @@ READ_KINDS = ("read", "resolve")
 # The attributes that a write replaces. Any other write replaces all of them.
 ATTRIBUTES_BY_KIND = {"tags": {"tags"}, "acl": {"acl"}, "self_copy": {"metadata", "acl"}}
 ALL_ATTRIBUTES = {"content", "metadata", "tags", "acl"}
-
-# Returns whether the first write is excused for undoing the second, which arrived later.
-Exemption = Callable[[Operation, Operation], bool]
 
 
 def _get_deadline(operation: Operation) -> float:
@@ -109,9 +106,7 @@ def find_wrong_date(history: Sequence[Operation]) -> Optional[Operation]:
     return None
 
 
-def find_violation(
-    history: Sequence[Operation], versioning: str, is_exempt: Exemption
-) -> Optional[Operation]:
+def find_violation(history: Sequence[Operation], versioning: str) -> Optional[Operation]:
     """Returns the first operation that the longest valid order lacks, or None if it lacks none.
 
     The search is depth-first, and remembers each pair of ordered operations and state.
@@ -127,11 +122,7 @@ def find_violation(
     required = [i for i, each in enumerate(operations) if each.outcome is not Outcome.UNKNOWN]
     required.sort(key=lambda index: operations[index].end_time)
     later_indexes = [
-        [
-            index
-            for index, later in enumerate(operations)
-            if _could_undo(earlier, later) and not is_exempt(earlier, later)
-        ]
+        [index for index, later in enumerate(operations) if _could_undo(earlier, later)]
         for earlier in operations
     ]
     stack: list[tuple[int, State, int]] = [(0, (), 0)]

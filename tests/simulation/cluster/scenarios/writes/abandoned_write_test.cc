@@ -1,8 +1,10 @@
 #include <gtest/gtest.h>
 
+#include "common/rare_path.h"
 #include "object/multipart/multipart.h"
 #include "object/tails/linked_copy.h"
 #include "object/versioning/version_client.h"
+#include "object/versioning/version_listing.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "simulation/cluster/harness/test_requester.h"
 #include "support/known_bug.h"
@@ -593,33 +595,203 @@ TEST_F(DelayedWriteTest, ConditionalWriteDoesNotWaitForAWriteThatHasFailed) {
   }
 }
 
-class UnreachableCommitTest : public DelayedWriteTest {
+enum class Versioning { kNone, kEnabled, kSuspended };
+
+// Only one owner gets the commit of a failed write, and is cut off during a later write.
+class UnreachableCommitTest : public DelayedWriteTest,
+                              public testing::WithParamInterface<Versioning> {
  protected:
-  // Only one owner gets the commit of a PUT, and is cut off during a write of `later_kind`.
-  std::string read_label_after_heal(Kind later_kind) {
+  UnreachableCommitTest() {
+    rare_path_counts = &path_counts_;
+    if (GetParam() != Versioning::kNone) set_versioning(true);
+    if (GetParam() == Versioning::kSuspended) set_versioning(false);
+  }
+  ~UnreachableCommitTest() override { rare_path_counts = nullptr; }
+
+  void fail_write(Kind kind) {
+    create_target();
     receive_request();
-    const MachineList& nodes = cluster_.get_nodes();
     requester_.is_abandoned = [&] {
-      MachineList others(nodes.begin() + 1, nodes.end());
+      MachineList others(nodes_.begin() + 1, nodes_.end());
       others.push_back(&operator_);
-      partition_ = cluster_.add_partition({{&gateway_, nodes[0]}, others});
+      others.push_back(&later_gateway_);
+      partition_ = cluster_.add_partition({{&gateway_, nodes_[0]}, others});
       return false;
     };
-    start_delayed_write(Kind::kPut);
-    cluster_.simulator.run_for(1s);
+    start_delayed_write(kind);
+    cluster_.simulator.run_for(kRunningWriteTimeout + 100ms);
     requester_.is_abandoned = nullptr;
-    EXPECT_TRUE(write_promptly(later_kind, "later"));
-    return read_label_after_partition();
   }
+  void heal_partition() {
+    cluster_.remove_partition(partition_);
+    std::ignore = finish_delayed_write();
+    cluster_.simulator.run_for(10s);
+    // Each owner then pulls from all others.
+    cluster_.run_audit();
+  }
+  // Starts a conditional PUT, and pauses its gateway `delay` after it has begun a rebase. Returns
+  // false if it has ended by then.
+  bool pause_during_rebase(Duration delay) {
+    path_counts_.clear();
+    other_status_.reset();
+    other_requester_ = TestRequester(later_gateway_.process->get_time());
+    later_gateway_.process->spawn(record_status(
+        run_write(later_gateway_, target_, Kind::kConditionalPut, "later", &other_requester_),
+        other_status_));
+    EXPECT_TRUE(cluster_.simulator.run_until(
+        [&] { return path_counts_.contains("ordered write rebases its key"); }, 5s));
+    cluster_.simulator.run_for(delay);
+    cluster_.set_paused(later_gateway_, true);
+    return !other_status_;
+  }
+  void resume_later_write() {
+    cluster_.set_paused(later_gateway_, false);
+    ASSERT_TRUE(cluster_.wait_until([&] { return other_status_.has_value(); }, 30s));
+  }
+  bool is_listed() {
+    const ListQuery query{.bucket = target_.key.bucket, .prefix = target_.key.name};
+    const ListPage page =
+        run_task(list_objects(*operator_.connection, *operator_.client, query)).value();
+    return std::ranges::count(page.entries, target_.key.name, &ListEntry::name) > 0;
+  }
+  // This also makes the head follow the versions.
+  std::size_t count_versions() {
+    const auto list = [&](ListQuery query) {
+      return list_objects(*operator_.connection, *operator_.client, std::move(query));
+    };
+    const VersionQuery query{.bucket = target_.key.bucket, .prefix = target_.key.name};
+    return std::ranges::count(run_task(list_versions(versions_, list, query)).value().entries,
+                              target_.key.name, &VersionEntry::name);
+  }
+
+  const MachineList nodes_ = cluster_.get_nodes();
+  Machine& later_gateway_ = *cluster_.get_gateways()[0];
+  RarePathCounts path_counts_;
 };
 
-TEST_F(UnreachableCommitTest, DoesNotReplaceALaterLinkedCopy) {
-  EXPECT_EQ(read_label_after_heal(Kind::kLinkedCopy), "later");
+TEST_P(UnreachableCommitTest, DoesNotReplaceALaterLinkedCopy) {
+  fail_write(Kind::kPut);
+  ASSERT_TRUE(write_promptly(Kind::kLinkedCopy, "later"));
+  EXPECT_EQ(read_label_after_partition(), "later");
 }
 
-TEST_F(UnreachableCommitTest, DoesNotReplaceALaterConditionalWrite) {
-  EXPECT_KNOWN_BUG("L101", read_label_after_heal(Kind::kConditionalPut) == "later");
+TEST_P(UnreachableCommitTest, DoesNotReplaceALaterConditionalWriteOrRevision) {
+  for (const Kind failed_kind : {Kind::kPut, Kind::kDeletion}) {
+    for (const Kind later_kind : {Kind::kConditionalPut, Kind::kRevision}) {
+      SCOPED_TRACE(fmt::format("failed_kind={} later_kind={}", to_integer(failed_kind),
+                               to_integer(later_kind)));
+      fail_write(failed_kind);
+      ASSERT_TRUE(write_promptly(later_kind, "later"));
+      heal_partition();
+      EXPECT_FALSE(*status_);
+      const bool adds_version = GetParam() == Versioning::kEnabled && later_kind != Kind::kRevision;
+      EXPECT_EQ(count_versions(), adds_version ? 2 : 1);
+      EXPECT_EQ(read_label(), "later");
+    }
+  }
 }
+
+TEST_P(UnreachableCommitTest, DoesNotReplaceThemAfterTheOwnersHaveRestarted) {
+  for (const Kind later_kind : {Kind::kConditionalPut, Kind::kRevision}) {
+    fail_write(Kind::kPut);
+    cluster_.crash_machine(gateway_, CrashMode::kKill);
+    status_ = make_error(ErrorCode::kUnavailable, "the gateway has crashed");
+    restart_owners();
+    ASSERT_TRUE(write_promptly(later_kind, "later"));
+    heal_partition();
+    const std::size_t version_count = count_versions();
+    if (GetParam() != Versioning::kEnabled) {
+      EXPECT_EQ(version_count, 1);
+      EXPECT_EQ(read_label(), "later");
+    } else if (later_kind == Kind::kConditionalPut) {
+      EXPECT_EQ(read_label(), "later");
+    } else {
+      EXPECT_KNOWN_BUG("L101", read_label() == "later");
+    }
+    cluster_.start_machine(gateway_);
+    cluster_.simulator.run_for(5s);
+  }
+}
+
+// The failed deletion spreads while the later write is paused.
+TEST_P(UnreachableCommitTest, NoReadOfEightOwnersSeesAWriteThatARebaseUndoes) {
+  std::set<std::string> labels;
+  bool is_running = true;
+  for (Duration delay = 0s; is_running && !HasFailure(); delay += 1ms) {
+    SCOPED_TRACE(fmt::format("delay_us={}", delay / 1us));
+    fail_write(Kind::kDeletion);
+    is_running = pause_during_rebase(delay);
+    heal_partition();
+    const bool was_listed = is_listed();
+    partition_ = cluster_.add_partition({{&operator_}, {nodes_.begin() + 1, nodes_.begin() + 5}});
+    const std::string label = read_label();
+    cluster_.remove_partition(partition_);
+    EXPECT_EQ(was_listed, label != "deleted");
+    resume_later_write();
+    labels.insert(label);
+    if (*other_status_) {
+      count_versions();
+      EXPECT_EQ(read_label(), "later");
+    } else if (label == "deleted") {
+      EXPECT_NE(read_label(), "first");
+    }
+  }
+  EXPECT_THAT(labels, testing::ElementsAre("deleted", "first", "later"));
+}
+
+// The horizon passes the failed deletion, or also the rebase.
+TEST_P(UnreachableCommitTest, ObjectDoesNotReturnAfterTheHorizonHasPassed) {
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "10s"}));
+  std::uint64_t renewal_count = 0;
+  for (const bool allows_checkpoint : {false, true}) {
+    bool is_running = true;
+    for (Duration delay = 0s; is_running && !HasFailure(); delay += 2ms) {
+      SCOPED_TRACE(fmt::format("allows_checkpoint={} delay_us={}", allows_checkpoint, delay / 1us));
+      fail_write(Kind::kDeletion);
+      is_running = pause_during_rebase(delay);
+      if (!allows_checkpoint) cluster_.crash_machine(*nodes_[5], CrashMode::kKill);
+      heal_partition();
+      cluster_.simulator.run_for(15s);
+      const std::string label = read_label();
+      renewal_count += path_counts_["conditional write renews another"];
+      resume_later_write();
+      if (!allows_checkpoint) cluster_.start_machine(*nodes_[5]);
+      cluster_.simulator.run_for(10s);
+      if (label == "deleted") EXPECT_NE(read_label(), "first");
+    }
+  }
+  EXPECT_GT(renewal_count, 0);
+}
+
+TEST_P(UnreachableCommitTest, WritesWithoutAFaultNeedNoRebase) {
+  restart_owners();
+  create_target();
+  for (int round_index = 0; round_index < 20; ++round_index) {
+    std::array<std::optional<Status>, 6> statuses;
+    std::deque<TestRequester> requesters;
+    for (std::size_t index = 0; index < statuses.size(); ++index) {
+      constexpr Kind kKinds[] = {Kind::kPut, Kind::kConditionalPut, Kind::kRevision};
+      Machine& gateway = *cluster_.get_gateways()[index % 2];
+      gateway.process->spawn(
+          record_status(run_write(gateway, target_, kKinds[(index + round_index) % 3], "later",
+                                  &requesters.emplace_back(gateway.process->get_time())),
+                        statuses[index]));
+      cluster_.simulator.run_for(round_index * 100us);
+    }
+    ASSERT_TRUE(cluster_.wait_until(
+        [&] {
+          return std::ranges::all_of(statuses,
+                                     [](const auto& status) { return status.has_value(); });
+        },
+        30s));
+    for (const std::optional<Status>& status : statuses) EXPECT_TRUE(*status);
+  }
+  EXPECT_EQ(path_counts_["ordered write rebases its key"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Buckets, UnreachableCommitTest,
+                         testing::Values(Versioning::kNone, Versioning::kEnabled,
+                                         Versioning::kSuspended));
 
 TEST_F(DelayedWriteTest, CloseDoesNotCancelACommitThatAFenceRepeats) {
   receive_request();
