@@ -55,6 +55,10 @@ WriteId embed_origin(WriteId id, const WriteId& origin) {
 }
 
 void reduce_to_format_3(WriteRecord& record) {
+  // A new disk can get such a record just before its format is raised, and no merge restores it.
+  if (record.key.kind == KeyKind::kVersion ||
+      (record.version && record.version->kind == WriteKind::kRebase))
+    return;
   record.origin = {};
   if (!record.version) return;
   record.version->kind = infer_write_kind(record);

@@ -80,6 +80,16 @@ TEST(RecordFormatTest, OriginOutlastsFormat3) {
   EXPECT_FALSE(has_origin(record, increment_id(kBase.write_id)));
 }
 
+TEST(RecordFormatTest, Format3KeepsTheSupersededDateOfAVersionKey) {
+  WriteRecord record = make_plain_record();
+  record.key.kind = KeyKind::kVersion;
+  record.key.version_id = kNullVersionId;
+  record.version->attributes.superseded_date = WallTime(1h);
+  WriteRecord reduced = record;
+  reduce_to_format_3(reduced);
+  EXPECT_EQ(reduced, record);
+}
+
 TEST(RecordFormatTest, FieldsWithoutRulesAreRefused) {
   const auto change_extension = [](VersionExtension extension) {
     return [=](WriteRecord& record) { record.version->extension = extension; };
