@@ -1,4 +1,4 @@
-# The disk's slow episodes are a convoy in the kernel
+# The kernel prolongs a stall of the disk
 
 ## Problem
 
@@ -51,3 +51,11 @@ If over 192 nodes poll at the same instant, the pause does not help: in the mode
 
 The 240 writers then shared 4 busy CPUs. With the pause, three runs each gave a p99 of the wait of 26 to 39 ms with `O_DIRECT`, and 25 to 37 ms with the mapping at limits of 16, 32 and
 256 KiB. A pause of up to 32 ms (30 to 42), and journaling every batch after a slow commit (27 to 69), gained nothing.
+
+## In whole cycles
+
+[mapped-journal.md](mapped-journal.md#the-limit-of-16-kib-built-and-dropped) has the runs. With the mapping and the limit of 32 KiB, the two windows from the rack's return on had 152 to 1,114 ms
+without the pause, and 86 to 414 ms with it and a cheaper catch-up.
+
+The guess that the throttling explains all slow episodes was wrong. In those that remain, the device itself is slow: a write takes 2 to 5 ms and a flush 0.7 to 1.4 ms, at only 17,000 to 25,000 requests/s.
+Most follow the preload. Their cause on the host is not known.

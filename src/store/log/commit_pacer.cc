@@ -17,11 +17,11 @@ constexpr int kBestLatencyBatchCount = 1024;
 constexpr int kGain = 8;
 // The queueing delay at which the interval reaches kMaxInterval.
 constexpr Duration kMaxQueueingDelay = 3ms;
-// On a shared disk, the second copy of a larger batch costs more than the further requests of a
-// sync. Frequent syncs also keep the nodes' journals from filling, and all nodes from writing them
-// back at once (journal/mapped-journal.md).
-constexpr std::uint64_t kMaxSharedJournalBytes = 16 << 10;
-// A disk whose best commit takes longer seeks, so each further request costs more than any copy.
+// On a congested disk, the second copy of a larger paced batch costs more device time than the two
+// further requests of a sync (journal/poll-coalescing.md). A backlog is always journaled: syncs
+// would slow the commits that caused it (journal/mapped-journal.md).
+constexpr std::uint64_t kMaxCongestedJournalBytes = 32 << 10;
+// A disk whose best commit takes longer seeks, and is rarely shared.
 constexpr Duration kMaxFlashLatency = 2ms;
 // The idle time per unit of a commit's latency above kMaxFlashLatency.
 constexpr int kIdleFactor = 2;
@@ -57,12 +57,8 @@ Duration CommitPacer::get_idle_time(Duration latency, bool polls_periodically) c
   return std::clamp(kIdleFactor * (latency - kMaxFlashLatency), Duration(), kMaxInterval);
 }
 
-bool CommitPacer::prefers_journal(std::uint64_t size, bool is_backlog,
-                                  bool polls_periodically) const {
-  if (size <= kMaxSharedJournalBytes) return true;
-  // Between periodic polls, the longer latency of a sync delays no later batch.
-  if (polls_periodically && is_flash()) return false;
-  return is_backlog || !is_congested();
+bool CommitPacer::prefers_journal(std::uint64_t size, bool is_backlog) const {
+  return size <= kMaxCongestedJournalBytes || is_backlog || !is_congested();
 }
 
 bool CommitPacer::is_flash() const { return best_latency_ <= kMaxFlashLatency; }

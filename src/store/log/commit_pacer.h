@@ -26,7 +26,7 @@ class CommitPacer {
   Duration get_idle_time(Duration latency, bool polls_periodically) const;
   // Whether a batch of `size` bytes should become durable by a copy in the journal, instead of a
   // sync of its segment. `is_backlog` means that its records were too many to be paced.
-  bool prefers_journal(std::uint64_t size, bool is_backlog, bool polls_periodically) const;
+  bool prefers_journal(std::uint64_t size, bool is_backlog) const;
 
  private:
   bool is_flash() const;

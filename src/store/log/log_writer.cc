@@ -191,8 +191,7 @@ Task<Status> LogWriter::write_batch(std::size_t record_count) {
   const bool takes_all_records = record_count == queue_.size() && bulk_queue_.empty();
   const std::uint64_t size = offset - appender_.get_size();
   const bool should_journal =
-      pacer_.prefers_journal(size, awaited_client_record_count_ >= kUnpacedRecordCount,
-                             runtime_.get_poll_schedule().is_periodic());
+      pacer_.prefers_journal(size, awaited_client_record_count_ >= kUnpacedRecordCount);
   const TimePoint start_time = runtime_.get_time();
   const Result<bool> is_journaled =
       co_await appender_.append_batch(std::move(bytes), should_journal);

@@ -41,16 +41,15 @@ TEST(CommitPacerTest, RecoversWhenTheDiskIsFastAgain) {
   EXPECT_EQ(pacer.get_interval(), 0ms);
 }
 
-TEST(CommitPacerTest, MediumBatchBetweenPeriodicPollsSyncsItsSegmentUnlessTheDiskSeeks) {
-  constexpr std::uint64_t kMediumSize = 24 << 10;
+TEST(CommitPacerTest, CongestedDiskJournalsOnlySmallBatchesAndBacklogs) {
+  constexpr std::uint64_t kMediumSize = 48 << 10;
   CommitPacer pacer;
-  pacer.record_batch(8ms, 4);
-  EXPECT_TRUE(pacer.prefers_journal(kMediumSize, false, true));
-  for (int count = 0; count < 40; ++count) pacer.record_batch(300us, 4);
-  EXPECT_TRUE(pacer.prefers_journal(kMediumSize, false, false));
-  EXPECT_FALSE(pacer.prefers_journal(kMediumSize, false, true));
-  EXPECT_FALSE(pacer.prefers_journal(kMediumSize, true, true));
-  EXPECT_TRUE(pacer.prefers_journal(8 << 10, false, true));
+  pacer.record_batch(300us, 4);
+  EXPECT_TRUE(pacer.prefers_journal(kMediumSize, false));
+  for (int count = 0; count < 40; ++count) pacer.record_batch(12ms, 4);
+  EXPECT_FALSE(pacer.prefers_journal(kMediumSize, false));
+  EXPECT_TRUE(pacer.prefers_journal(kMediumSize, true));
+  EXPECT_TRUE(pacer.prefers_journal(24 << 10, false));
 }
 
 TEST(CommitPacerTest, SlowCommitIsFollowedByIdleTimeOnlyOnSharedFlash) {
