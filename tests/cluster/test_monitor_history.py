@@ -11,6 +11,7 @@ from botocore.exceptions import ClientError
 
 from harness.cluster import JsonObject, wait_until
 from support.firewall import CLIENT_HOST, Firewall
+from support.known_bugs import check_known_bug, expect_known_bug
 from support.monitor_operator import FOUNDERS, MonitorOperator
 from support.objects import KIB
 from support.observed_cluster import EXIT_FAILURE, EXIT_REFUSED, ClusterFactory, ObservedCluster
@@ -301,6 +302,7 @@ def test_node_and_gateway_that_followed_restored_monitors_rejoin(
     wait_until(have_nodes_joined, "every node has caught up")
 
 
+@expect_known_bug("L8")
 def test_equally_old_monitors_and_nodes_continue_the_old_history_until_the_remedy(
     cluster: ObservedCluster,
 ) -> None:
@@ -320,7 +322,7 @@ def test_equally_old_monitors_and_nodes_continue_the_old_history_until_the_remed
         lambda: all("registered as" in cluster.read_log(name)[offsets[name]:] for name in offsets),
         "the nodes follow the restored monitors",
     )
-    assert access_key not in cluster.run_command("key", "list").stdout
+    has_kept_key = access_key in cluster.run_command("key", "list").stdout
 
     cluster.control_processes("stop")
     copy_directories(cluster, monitors, ".original", "")
@@ -332,6 +334,7 @@ def test_equally_old_monitors_and_nodes_continue_the_old_history_until_the_remed
     cluster.control_processes("start", *outdated_nodes)
     wait_until(have_nodes_joined, "every node has caught up")
     assert access_key in cluster.run_command("key", "list").stdout
+    check_known_bug(has_kept_key, "the restored monitors have listed the keys without a later one")
 
 
 def test_five_owners_with_another_history_are_named_with_a_remedy_that_works(

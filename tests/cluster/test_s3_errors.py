@@ -11,6 +11,7 @@ import pytest
 from botocore.exceptions import HTTPClientError
 
 from harness.cluster import JsonObject, wait_until
+from support.known_bugs import check_known_bug, expect_known_bug
 from support.objects import KIB, MIB, ObjectSet, capture_error
 from support.observed_cluster import ObservedCluster
 from support.s3_client import BotoClient, HttpClient, create_boto_client
@@ -204,10 +205,11 @@ def test_incomplete_download_ends_with_a_reset_only_for_urllib(cluster: Observed
     assert find_failed_downloads(cluster, user_agents) == ["Python-urllib/3.11"]
 
 
+@expect_known_bug("L38")
 def test_incomplete_download_looks_complete_without_a_length_check(
     cluster: ObservedCluster,
 ) -> None:
-    assert find_failed_downloads(cluster, ["other"]) == []
+    check_known_bug(find_failed_downloads(cluster, ["other"]), "the download ends without an error")
 
 
 def test_download_outlasts_a_short_outage(cluster: ObservedCluster) -> None:

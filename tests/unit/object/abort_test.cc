@@ -28,20 +28,22 @@ TEST(AbortTest, RunsItsBallotOnOwnersThatRefuseNewKeys) {
 
 // A tombstone without a ballot would exclude neither a completion nor a change of lifecycle rules.
 TEST(AbortTest, LeavesTheUploadOpenIfTheOwnersRefuseItsBallot) {
-  FakeCluster cluster;
-  ObjectClient& client = *cluster.client;
-  const ObjectKey upload_key =
-      make_upload_key(kKey, cluster.run_task(client.create_upload(kKey, {})).value());
-  for (FakeNode& node : cluster.nodes) {
-    node.before_put_write = [&](const PutWriteRequest& request) {
-      node.write_error.reset();
-      if (request.record.key.is_register())
-        node.write_error = Error{ErrorCode::kNoSpace, "the file system is full"};
-    };
+  for (const KeyKind refused_kind : {KeyKind::kPromise, KeyKind::kAcceptance}) {
+    FakeCluster cluster;
+    ObjectClient& client = *cluster.client;
+    const ObjectKey upload_key =
+        make_upload_key(kKey, cluster.run_task(client.create_upload(kKey, {})).value());
+    for (FakeNode& node : cluster.nodes) {
+      node.before_put_write = [&](const PutWriteRequest& request) {
+        node.write_error.reset();
+        if (request.record.key.kind == refused_kind)
+          node.write_error = Error{ErrorCode::kNoSpace, "the file system is full"};
+      };
+    }
+    EXPECT_THAT(cluster.run_task(abort_upload(client, upload_key)),
+                HasErrorCode(ErrorCode::kNoSpace));
+    EXPECT_THAT(cluster.run_task(client.get_record(upload_key)), Succeeds());
   }
-  EXPECT_THAT(cluster.run_task(abort_upload(client, upload_key)),
-              HasErrorCode(ErrorCode::kNoSpace));
-  EXPECT_THAT(cluster.run_task(client.get_record(upload_key)), Succeeds());
 }
 
 // The second ballot may have adopted a proposal that the first one has missed.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "record/tag_revision.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -39,6 +40,12 @@ TEST(VersionDateTest, ConditionsHaveTheSameOutcomeInFormat3) {
     }
     EXPECT_EQ(attributes.superseded_date, WallTime());
   }
+}
+
+TEST(VersionDateTest, OverwriteInTheSameSecondFailsIfUnmodifiedSince) {
+  Version version = make_version(2, kDate + 300ms);
+  version.attributes.superseded_date = compute_superseded_date(version, make_version(1, kDate));
+  EXPECT_KNOWN_BUG("U4", !is_unmodified_since(version.attributes, kDate));
 }
 
 TEST(VersionDateTest, DateCorrectionOfFormat3KeepsItsDateAndPassesItOn) {

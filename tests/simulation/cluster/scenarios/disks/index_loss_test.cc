@@ -3,6 +3,7 @@
 #include "map/availability.h"
 #include "simulation/cluster/checkers/garbage_checker.h"
 #include "simulation/cluster/harness/checked_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -127,7 +128,9 @@ TEST_F(IndexLossScenarioTest, LossOfAllIndexesRequiresTheSetting) {
   ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"accept_unverified_indexes", "true"}));
   ASSERT_TRUE(wait_until_available());
   for (int index = 0; index < kDeletedKeyCount; ++index) {
-    EXPECT_TRUE(read_record(index)) << "the fixture must leave a deleted version in the logs";
+    const Result<WriteRecord> record = read_record(index);
+    EXPECT_KNOWN_BUG("U9", has_error_code(record, ErrorCode::kNotFound));
+    EXPECT_TRUE(record) << "the fixture must leave a deleted version in the logs";
     run_operation(OperationKind::kDelete, index);
   }
   expect_only_live_keys();

@@ -3,6 +3,7 @@
 #include "monitor/recovery/backup.h"
 #include "monitor/recovery/recovery.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -100,6 +101,26 @@ TEST_F(RolledBackWitnessTest, ThreeOldDisksHideASwitchUnderWhichNoWriteIsSaved) 
   EXPECT_LE(outcome.found_epoch, backup_.map.epoch);
   start_recovered_cluster(outcome);
   EXPECT_EQ(cluster_.read_object("key").value_or(0), kOldSize);
+}
+
+TEST_F(RolledBackWitnessTest, ThreeTrustedOldDisksHideNoSwitchWithASavedWrite) {
+  ASSERT_NO_FATAL_FAILURE(replace_owners(5));
+  ASSERT_TRUE(cluster_.put_object("key", kNewSize));
+  const Epoch switch_epoch = cluster_.get_map().get_slot({GroupId{0}, 0}).ownership_epoch;
+  lose_monitors_and_roll_back(3);
+  const Result<RecoveryOutcome> outcome = recover_from_backup();
+  EXPECT_KNOWN_BUG("U2", !outcome || outcome->found_epoch >= switch_epoch);
+}
+
+TEST_F(RolledBackWitnessTest, KeepsASettingThatPrecedesACrashOfAllMachines) {
+  for (Machine* node : owners_) cluster_.start_machine(*node);
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"scrub_period", "9d"}));
+  lose_monitors_and_roll_back(0);
+  for (Machine* node : owners_) cluster_.start_machine(*node);
+  cluster_.simulator.run_for(1s);
+  start_recovered_cluster(recover_from_backup(/*trusts_disks=*/false).value());
+  EXPECT_KNOWN_BUG("M34", cluster_.get_map().header.settings.contains("scrub_period"));
 }
 
 TEST_F(RolledBackWitnessTest, NewerBackupOfAnotherSecretKeepsItsMapAndTheKeysOfTheNodes) {

@@ -1,5 +1,6 @@
 #include "node/reconciliation/skipped_writes.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -253,6 +254,18 @@ TEST_F(LostObjectTest, ReopenedGroupHasTheRecordsOfEveryRemainingOwner) {
   EXPECT_FALSE(cluster_.list_names());
   cluster_.set_paused(*owners_[2], false);
   expect_reopened_group(kOldObjectCount - 1);
+}
+
+TEST_F(LostObjectTest, GroupThatReopensWithTwoOwnersKeepsADeletion) {
+  kill_nodes(get_owners(0, 2));
+  ASSERT_TRUE(cluster_.delete_object("old0"));
+  kill_nodes(get_owners(2, kSlotCount));
+  start_nodes(get_owners(0, 2));
+  replace_disks(get_owners(2, kSlotCount));
+  cluster_.simulator.run_for(5s);
+  ASSERT_EQ(accept_loss(), "");
+  cluster_.simulator.run_for(5s);
+  EXPECT_KNOWN_BUG("U9", std::ranges::count(cluster_.list_names().value(), "old0") == 0);
 }
 
 // Each has only 7 sources, none of them synced.

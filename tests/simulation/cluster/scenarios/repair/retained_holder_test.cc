@@ -202,6 +202,16 @@ TEST_F(RetainedHolderTest, LostObjectBlocksNoLeaseOfItsHolders) {
   }
 }
 
+TEST_F(RetainedHolderTest, DiskSwapUnderALeaseKeepsALostObjectRestorable) {
+  lose_object_by_declaration();
+  Machine& holder = *owners_[3];
+  const RequestMaintenanceRequest request{{.nodes = {holder.name}}, 1h};
+  if (!cluster_.call_leader(request).value().refusal) cluster_.replace_disk(holder, {});
+  for (Machine* node : {&holder, owners_[0]}) cluster_.start_machine(*node);
+  cluster_.simulator.run_for(20s);
+  EXPECT_KNOWN_BUG("L33", cluster_.read_object("saved").value_or(0) == kObjectSize);
+}
+
 TEST_F(RetainedHolderTest, RequestCanBeRepeatedForAHolderThatWasStoppedAfterItsBarrier) {
   lose_object_by_declaration();
   Machine& source = get_owner();
