@@ -6,7 +6,12 @@ from pathlib import Path
 import pytest
 
 from support.background_command import make_swap_flag, start_command
-from support.observed_cluster import EXIT_FAILURE, ClusterFactory, find_node
+from support.observed_cluster import (
+    EXIT_FAILURE,
+    ClusterFactory,
+    find_node,
+    get_min_available_pieces,
+)
 
 CLUSTER_FLAGS = ("--nodes-per-rack=2", "--groups=16")
 
@@ -153,6 +158,31 @@ def test_new_disk_that_fails_during_the_copy_back_is_replaced_again(
         for command in ("replace-disk", "start"):
             cluster.control_processes(command, "r06n01")
         assert swap.wait_for_report()["finished_nodes"] == ["r06n01"]
+
+
+def test_swap_without_a_spare_node_keeps_the_pieces_of_lost_objects(
+    start_cluster: ClusterFactory,
+) -> None:
+    cluster = start_cluster("--racks=17", "--groups=1")
+    objects = cluster.create_objects()
+    objects.put_objects("object", [200_000] * 3)
+    cluster.verify_full_redundancy()
+    owners = [node["name"] for node in cluster.get_status()["nodes"] if node["slot_count"] > 0]
+    cluster.control_processes("kill", *owners[:5])
+    cluster.wait_until_down(*owners[:5])
+    for name in owners[:5]:
+        cluster.run_command("node", "declare-lost", name)
+    cluster.wait_for_status(
+        lambda status: status["lost_object_count"] == 3 and get_min_available_pieces(status) == 12,
+        "the spare nodes have proven the loss",
+    )
+    swap = ("node", "replace-disk", owners[5], make_swap_flag(cluster))
+    result = cluster.run_command(*swap, check=False)
+    assert result.returncode == EXIT_FAILURE and "pieces of lost objects" in result.stderr
+    cluster.control_processes("start", owners[0])
+    cluster.wait_for_status(lambda status: status["lost_object_count"] == 0, "no object is lost")
+    cluster.verify_full_redundancy()
+    objects.verify_objects()
 
 
 def test_undrain_ends_a_swap_before_its_command(start_cluster: ClusterFactory) -> None:

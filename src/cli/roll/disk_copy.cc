@@ -94,6 +94,23 @@ bool has_swap_begun(const NodeProgress& node, const RollState& state) {
          (entry != state.nodes.end() && entry->second.disk_id != node.info.disk_id);
 }
 
+// Whether `id` holds a shard of a group in which a retained holder may restore lost objects.
+bool may_hold_lost_objects(const ClusterMap& map, NodeId id) {
+  return std::ranges::any_of(map.groups, [&](const PlacementGroup& group) {
+    return is_holder(group, id) &&
+           std::ranges::any_of(group.retained_holders, [&](const RetainedHolder& holder) {
+             return is_retained_for_lost_objects(group, holder.node);
+           });
+  });
+}
+
+Status make_lost_objects_error(const std::string& name) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "node={} may have pieces of lost objects that cannot be copied; "
+                    "delete the objects that dodeca audit names, or pass --no-copy",
+                    name);
+}
+
 }  // namespace
 
 Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState& saved_state) {
@@ -116,6 +133,7 @@ Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState
     const Result<ChangeResponse> drain =
         operation.call_leader(ChangeNodeRequest{NodeAction::kDrain, name});
     if (has_error_code(drain, ErrorCode::kFailedPrecondition)) {
+      if (may_hold_lost_objects(**first_map, id)) return make_lost_objects_error(name);
       operation.print_line("The new disk will be refilled by decoding: {}", drain.error().message);
       return {};
     }
@@ -143,13 +161,8 @@ Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState
     if (!rebalance->was_cancelled) return copy_slots_from_node(operation, id, saved_state);
   }
   if (build_role_index(**last_map).get_roles(id).slot_count == 0 &&
-      std::ranges::any_of((*last_map)->groups, [&](const PlacementGroup& group) {
-        return is_retained_for_lost_objects(group, id);
-      })) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "node={} may have pieces of lost objects that the copy could not read; "
-                      "delete the objects that dodeca audit names, or pass --no-copy",
-                      name);
+      may_hold_lost_objects(**last_map, id)) {
+    return make_lost_objects_error(name);
   }
   return make_error(ErrorCode::kFailedPrecondition,
                     "the drain ended while node={} still holds slots; run the command again, "
