@@ -24,6 +24,18 @@ Two earlier versions judged this at the time of each check, and failed when a ho
 
 **Unchanged.** While an object is lost, its other holders get leases, as the manual promises. A swap of their disks can then prevent its restoration, so the manual says to format no disk first.
 
+## The other holders
+
+**A swap without a spare node.** We believed that `node replace-disk` refuses the disk of such a holder. A model-made review of that claim found that the check followed the copy, which is skipped if no other node can
+take the slots. The rebuild of the lost nodes may have taken the last spare ones. The command now makes the same check in that case: it refuses a node of a group that retains a holder for lost objects.
+`test_swap_without_a_spare_node_keeps_the_pieces_of_lost_objects` failed before, where the swap exited 0. The cost is that such a swap needs `--no-copy`.
+
+**Tried and not kept: no lease for a running owner while such a retained holder is down.** These 7 lines in the admission kept the object restorable in the simulator. They also failed 6 of 58 related scenarios,
+which assert the manual's promise that leases work again after `declare-lost`. One lost object would stop every reboot of its 12 owners, and the ways out, a deletion or `node remove`, both end the chance that the rule protects.
+A lease itself erases nothing. The monitors' state machine also runs the admission, so the rule would need a feature version.
+
+**Open.** A disk that is erased under a plain lease or by a roll's command. The expected failure is `DiskSwapUnderALeaseKeepsALostObjectRestorable`.
+
 ## A return under the lease
 
 The same independent test leased a node while it was declared lost, and then started it. A repeated request answered "Already granted", and a swap lost 56 and 60 of 100 objects

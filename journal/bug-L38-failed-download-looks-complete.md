@@ -26,6 +26,6 @@ two rounds of 5 s, which a restart of five nodes exceeds.
 | The reader can be called again after an error, and the download's window does that | Chosen. It adds nothing to a successful read |
 
 **Tests.** `test_download_outlasts_a_short_outage` and `HttpTest.DownloadOutlastsAnOutageOfUnderAMinute`. The expected failure became
-`test_incomplete_download_looks_complete_without_a_length_check`, which asserts the documented outcome.
+`test_incomplete_download_looks_complete_without_a_length_check`, which asserted the documented outcome. Since 0.5.0 it is an expected failure again.
 
 **Cost.** A download that reaches a lost piece holds its connection and its buffers for 60 s before it fails.

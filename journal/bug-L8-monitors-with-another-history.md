@@ -120,3 +120,4 @@ Wall clocks cannot decide either, because a deliberate restoration of everything
 
 This is a limit, not a bug. It needs a restoration of the monitors, which the manual forbids. `test_equally_old_monitors_and_nodes_continue_the_old_history_until_the_remedy`
 replaces the expected failure: it checks the documented outcome with 8 old nodes, and the remedy.
+Since 0.5.0 it is an expected failure again, for the missing key alone: its copies of files could be detected, and a failed remedy still fails it.

@@ -21,3 +21,4 @@ Heartbeats report the epoch every 0.5 s, so the leader also surveys the owners o
 **Cost.** The reply comes at least 25 ms later. If the nodes do not confirm within 2 s, the command fails although the lease exists, and must be repeated.
 
 **Unchanged.** If all nodes crash together with the monitors, the changes of the last 30 s can be lost, as the manual and the recovery's output say.
+The expected failure is `RolledBackWitnessTest.KeepsASettingThatPrecedesACrashOfAllMachines`.

@@ -19,9 +19,23 @@ A model-made survey of the journal listed them. This is the outcome of each. "No
 | A write that a proxy holds (L17) | [No fix is possible](bug-L17-abandoned-copy.md#what-remains). Refusing an old `x-amz-date` would keep a client with a slow clock from overwriting its own objects |
 | A closed presigned upload is dropped or stored wrongly (L30, L41) | No fix is possible: [L30](bug-L30-ffmpeg-upload-is-discarded.md#why-the-rest-has-no-fix), [L103](bug-L103-delayed-request-undoes-a-later-one.md#two-cases-without-a-fix). Keeping the loser as a version was not attempted |
 | Restored monitors with equally old nodes (L8) | [No fix is possible](bug-L8-monitors-with-another-history.md#what-no-fix-can-remove) for copied disks. Detecting copied files was not attempted: it would also stop a cluster whose monitors were moved to new disks while it was off |
-| Leases of a lost object's holders (L33) | Open, not attempted. They are granted only after the operator has declared the absent holders lost. A lease erases nothing, and `node replace-disk` refuses such a disk |
+| Leases of a lost object's holders (L33) | Open: a refusal was [tried and not kept](bug-L33-lease-of-a-retained-holder.md#the-other-holders). `node replace-disk` now refuses such a disk also without a spare node |
 | The last 30 s after a crash of all nodes and the loss of all monitors (M34) | Open, not attempted. `persist_map_on_nodes` would serve, at a heartbeat interval per command and lease, and would fail `config set` on full disks |
 | `--trust-disks`, `accept-loss` and the loss of all indexes (U2, U9) | Open, not attempted. Each is beyond P1, and needs the operator's consent |
 | Clients that ignore a failure (L21, L25, L32, L38), or mix versions across ranges | Defects of those clients. Chunked downloads for L38 were not attempted |
 | Dates (U4) | Wrong clocks are fixed as [L116](bug-L116-one-clock-dates-objects.md). A slow PUT's date and two versions of one second are unchanged |
 | The usage counts an overwritten version after a missed notice | Unchanged. The manual says that it counts until the nodes free it |
+
+## Expected failures
+
+| Id | Test |
+|---|---|
+| M34 | `RolledBackWitnessTest.KeepsASettingThatPrecedesACrashOfAllMachines` |
+| L8 | `test_equally_old_monitors_and_nodes_continue_the_old_history_until_the_remedy` |
+| L33 | `RetainedHolderTest.DiskSwapUnderALeaseKeepsALostObjectRestorable` |
+| U2 | `RolledBackWitnessTest.ThreeTrustedOldDisksHideNoSwitchWithASavedWrite` |
+| U9 | `LostObjectTest.GroupThatReopensWithTwoOwnersKeepsADeletion`, `IndexLossScenarioTest.LossOfAllIndexesRequiresTheSetting` |
+| L38 | `test_incomplete_download_looks_complete_without_a_length_check` |
+| U4 | `VersionDateTest.OverwriteInTheSameSecondFailsIfUnmodifiedSince`; none for the slow PUT |
+
+L21 and L25 have none, because only a change of those clients could make one pass. Neither has a disk that ignores flushes.
