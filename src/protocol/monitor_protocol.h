@@ -189,6 +189,9 @@ inline constexpr std::size_t kMaxReportedLostKeys = 16;
 
 // For the leader. Sent every kHeartbeatInterval, and early when the node has progress to report.
 // Each one is the node's whole state under the map of `map_epoch`.
+// A node's smaller backlog is normal under load.
+inline constexpr std::uint64_t kMinReportedBacklogPieces = 100;
+
 struct HeartbeatRequest {
   static constexpr MethodId kMethod = MethodId::kHeartbeat;
   using Response = HeartbeatResponse;
@@ -237,6 +240,8 @@ struct HeartbeatRequest {
   std::map<GroupId, std::uint64_t> excess_bytes_by_group;
   // A change of their holders has voided the proof that a version is lost, and its repair is due.
   std::set<GroupId> groups_with_void_proofs;
+  // From kMinReportedBacklogPieces on: the sorted groups whose slots are available but lack pieces.
+  std::vector<GroupId> lagging_groups;
 };
 
 // The SetBucketConfiguration of kFeatureVersion3.

@@ -6,9 +6,8 @@ from collections.abc import Callable
 from harness.cluster import JsonObject
 from support.firewall import Firewall
 from support.known_bugs import check_known_bug, expect_known_bug
-from support.link_rate import limit_incoming_rate
 from support.objects import KIB
-from support.observed_cluster import ClusterFactory, ObservedCluster, get_min_available_pieces
+from support.observed_cluster import ClusterFactory, ObservedCluster
 
 
 def check_status_consistency(
@@ -20,22 +19,6 @@ def check_status_consistency(
         status = cluster.wait_for_status(is_wrong, "the status contradicts itself", 20)
     cluster.control_processes("kill")
     check_known_bug(not status, f"{is_wrong.__name__}: {status.get('health_checks')}")
-
-
-@expect_known_bug("H109", is_deterministic=False)
-def test_status_counts_no_piece_that_a_node_lacks(
-    start_cluster: ClusterFactory, firewall: Firewall
-) -> None:
-    cluster = start_cluster("--monitors=1", "--set=heartbeat_timeout=1m")
-    objects = cluster.create_objects()
-    limit_incoming_rate(cluster.get_process("r08n01")["host"], 256 * KIB, queue_duration_s=0.02)
-    objects.put_objects("missed", [256 * KIB] * 400)
-
-    def counts_missing_pieces(status: JsonObject) -> bool:
-        has_backlog = any(" lacks " in check["message"] for check in status["health_checks"])
-        return has_backlog and get_min_available_pieces(status) == 12
-
-    check_status_consistency(cluster, counts_missing_pieces)
 
 
 @expect_known_bug("O105", is_deterministic=False)

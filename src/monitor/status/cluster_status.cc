@@ -177,6 +177,18 @@ class StatusBuilder {
     std::ranges::sort(status_.nodes, {}, &NodeStatus::name);
   }
 
+  // Their owners lack pieces but still count for writes, so they raise only NODE_SLOW.
+  int count_lagging_slots(GroupId group, SlotSet slots) const {
+    int count = 0;
+    for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+      const HeartbeatRequest* heartbeat =
+          detector_.find_heartbeat(map_.get_slot({group, slot}).owner);
+      count += slots.contains(slot) && heartbeat != nullptr &&
+               std::ranges::binary_search(heartbeat->lagging_groups, group);
+    }
+    return count;
+  }
+
   void add_groups() {
     status_.group_count = map_.groups.size();
     // For health, the brief switch of a rebalance is no degradation.
@@ -194,7 +206,8 @@ class StatusBuilder {
         if (available_count < kWriteQuorum) urgent_owners.insert(owner);
       }
       full_group_count_ += !full_nodes_.empty() && is_group_full(group);
-      ++status_.group_count_by_available_pieces[available_count];
+      ++status_.group_count_by_available_pieces[available_count -
+                                                count_lagging_slots(group, available_slots)];
       const bool is_switching =
           std::ranges::any_of(map_.get_group(group).slots, [&](const SlotAssignment& slot) {
             return slot.previous_holder != kNoNode && !slot.is_rebuild &&

@@ -9,9 +9,6 @@
 namespace dodeca {
 namespace {
 
-// A smaller backlog is normal under load.
-constexpr std::uint64_t kMinReportedBacklogPieces = 100;
-
 // A backlog that is spread over many groups makes none of them overdue.
 bool has_backlog_in_available_slots(const HeartbeatRequest& heartbeat, const NodeRoles& roles) {
   return heartbeat.backlog_pieces >= kMinReportedBacklogPieces &&

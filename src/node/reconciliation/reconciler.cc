@@ -92,13 +92,15 @@ void Reconciler::fill_report(HeartbeatRequest& request) const {
     const ShardStatus status = table_.get_stored_status(shard->id).value_or(ShardStatus{});
     request.piece_bytes += status.piece_bytes;
     piece_bytes_by_group.emplace_back(group, status.piece_bytes);
-    request.backlog_pieces += table_.count_backlog_pieces(*shard) +
-                              shard->backlog.count_missing_records(status.write_count);
+    const std::uint64_t backlog_pieces = table_.count_backlog_pieces(*shard) +
+                                         shard->backlog.count_missing_records(status.write_count);
+    request.backlog_pieces += backlog_pieces;
     if (const auto reason = shard->get_stall_reason(runtime_.get_time())) {
       request.stalled_groups[group] = *reason;
     }
     is_barrier_complete = is_barrier_complete && !is_barrier_due(*shard, *map);
     const bool is_complete = shard->is_available(runtime_.get_time());
+    if (is_complete && backlog_pieces > 0) request.lagging_groups.push_back(group);
     if (!is_complete) {
       if (map->get_slot(shard->id).previous_holder == kNoNode) {
         request.incomplete_groups.push_back(group);
@@ -112,6 +114,7 @@ void Reconciler::fill_report(HeartbeatRequest& request) const {
       }
     }
   }
+  if (request.backlog_pieces < kMinReportedBacklogPieces) request.lagging_groups.clear();
   request.excess_bytes_by_group = find_excess_bytes(piece_bytes_by_group, request.piece_bytes);
   if (is_barrier_complete) request.completed_barrier_epoch = map->barrier->epoch;
 }

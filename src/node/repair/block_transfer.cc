@@ -184,6 +184,7 @@ Task<> BlockTransfer::fetch_batch(PendingBatch batch, RepairCause cause,
 Task<BatchBlocks> BlockTransfer::catch_up_batch(const PendingBatch& batch,
                                                 RepairWindow::Reservation& reservation) {
   std::vector<std::optional<std::uint64_t>> key_hashes;
+  key_hashes.reserve(batch.items.size());
   for (const TransferItem* item : batch.items) key_hashes.push_back(item->copy_key_hash);
   BatchBlocks blocks =
       co_await fetch_blocks_from_homes(context_.connection, batch.blocks, key_hashes, reservation);

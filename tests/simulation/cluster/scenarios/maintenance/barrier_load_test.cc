@@ -117,7 +117,9 @@ TEST(PausedNodeTest, HealthNamesANodeWithABacklogBeforeAnyGroupIsOverdue) {
   EXPECT_THAT(cluster.get_health_check("NODE_SLOW").message,
               testing::ContainsRegex(": " + node.name + R"( \(lacks [0-9]+ pieces\)$)"));
   EXPECT_GT(load.count_missing_pieces(), 0);
+  EXPECT_GT(cluster.get_status().group_count_by_available_pieces[11], 0);
   EXPECT_TRUE(cluster.wait_until(std::not_fn(has_warning), 20s));
+  EXPECT_EQ(cluster.get_status().group_count_by_available_pieces[12], 64);
 }
 
 }  // namespace
