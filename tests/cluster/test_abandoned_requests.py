@@ -1,6 +1,7 @@
 """A request that arrives or continues after its client has given up."""
 
 import contextlib
+import hashlib
 import http.client
 import os
 import select
@@ -19,6 +20,7 @@ import pytest
 from harness.cluster import JsonObject, wait_until
 from support.firewall import Firewall
 from support.half_close import HalfClosingClient
+from support.known_bugs import check_known_bug, expect_known_bug
 from support.objects import KIB, ObjectSet, compute_etag
 from support.observed_cluster import ClusterFactory, ObservedCluster
 from support.s3_client import HttpClient, presign_url
@@ -457,6 +459,34 @@ def test_pipelined_request_does_not_make_a_paused_write_look_new(
         client.connection.sock.sendall(b"HEAD / HTTP/1.1\r\nHost: gateway\r\n\r\n")
     client.connection.getresponse()
     assert objects.read_object("key") != b"older"
+
+
+@expect_known_bug("G108", is_deterministic=False)
+def test_pipelined_writes_of_one_key_do_not_refuse_each_other(
+    start_cluster: ClusterFactory, flags: list[str]
+) -> None:
+    cluster = start_cluster("--gateways=2", *flags)
+    path = f"/{cluster.create_objects().bucket}/key"
+    client = HttpClient(cluster.read_description(), 1)
+    assert client.send_request("HEAD", path).status == 404
+    payload_hash = {"X-Amz-Content-SHA256": hashlib.sha256(b"").hexdigest()}
+    headers = {
+        **client.sign_request("PUT", path, payload_hash),
+        "Host": f"{client.connection.host}:{client.connection.port}",
+        "Content-Length": "0",
+    }
+    header_lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    request = f"PUT {path} HTTP/1.1\r\n{header_lines}\r\n".encode()
+    with pause_second_gateway(cluster):
+        time.sleep(2 * CLIENT_TIMEOUT_SECONDS)
+        client.connection.sock.sendall(3 * request)
+    statuses = []
+    with client.connection.sock.makefile("rb") as responses:
+        for _ in range(2):
+            statuses.append(int(responses.readline().split()[1]))
+            responses.read(int(http.client.parse_headers(responses)["Content-Length"]))
+    assert set(statuses) <= {200, 503}
+    check_known_bug(statuses == [200, 200], f"statuses={statuses}")
 
 
 @pytest.mark.parametrize("has_later_write", [True, False])
