@@ -1,14 +1,22 @@
 # H111: conditional writes and tag changes slow the PUTs of their key
 
-**Open. Found by** a model-run tester of the [tickets](tickets.md), which caused it. A PUT now waits for the earlier ordered writes of its key, which ends their refusals (M37, G23, G101).
+**Partly fixed. Found by** a model-run tester of the [tickets](tickets.md), which caused it. A PUT now waits for the earlier ordered writes of its key, which ends their refusals (M37, G23, G101).
 
-| PUTs in 4 s, by 20 clients beside 4 that change tags; one key, syncs of 5 ms, a busy machine | 0.4.0 | Tickets | With a bounded poll interval |
-|---|---|---|---|
-| Unversioned | 4,011 | 145 | 245 to 904 |
-| Enabled | 2,776 | 61 | 101 |
+| PUTs in 4 s by 20 clients of one key, with syncs of 5 ms | 0.4.0 | Tickets | Before these fixes, two runs | After them, two runs |
+|---|---|---|---|---|
+| Beside 4 that change tags | 4,817 | 145 | 638, 503 | 971, 1,049 |
+| The same with versioning | 4,221 | 61 | 172, 110 | 559, 886 |
+| Beside 4 conditional writers | 5,418, and 15 of their 86 writes got 503 | 190 | 907, 714 | 507, 1,813 |
 
-With 300 conditional writers of one key, 114 of 382 got 503, against 40 of 439: a queue has 256 entries.
+The machine had a load of about three times its cores, so only the second row shows a clear gain.
 
-**Suspected cause of the rest.** Each handover in the queue costs a poll. Owners could answer a waiting query when its turn comes.
+**Causes and fixes.**
 
-**Test.** None is marked as expected to fail. This is a matter of speed, for a benchmark.
+- A tag change that had moved on to a later version kept polling in the queue of its first one, and stayed there for 1 s after its commit. The next change of that version waited for it, and every PUT for that change. Only the queue of the name now orders two such changes.
+- A write slept in proportion to the number of its predecessors, although the unconditional ones run concurrently. They now count as one, and the sleeps are shorter. By itself, this showed no gain in one run.
+
+**Test.** `KeyHistoryTableTest.FinishedChangeOfALaterVersionBlocksNoChangeOfItsFirstBase`.
+
+**What remains** is the order itself. The queue serves each client once per cycle, so 5 PUTs follow each ordered write, which takes 3 or 4 syncs. So the PUTs ran at about 5 times the rate of the ordered writes in every run.
+The [rebase](rebase.md) does not make the wait needless: a PUT that passes an ordered write replaces its base, and that write must then be refused or undo a later one.
+Delaying the ordered writes would give the PUTs more, at their expense, and was not tried. Over 256 waiting writes of one key still get 503.

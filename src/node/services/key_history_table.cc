@@ -42,6 +42,8 @@ void KeyHistoryTable::Arrivals::add_arrival(TimePoint time, bool changes_only_ta
 }
 
 bool KeyHistoryTable::is_predecessor(const PendingWrite& other, const PendingWrite& write) {
+  // The queue of the name orders them. A write that has moved on to a later version is still here.
+  if (other.has_further_queue && write.has_further_queue) return false;
   if (other.entry.is_queued_by_ticket && write.entry.is_queued_by_ticket)
     return other.entry.ticket < write.entry.ticket;
   return other.arrival_time != kUnknownTime &&
@@ -273,6 +275,7 @@ void KeyHistoryTable::add_queue_state(std::uint64_t queue_id, const PendingWrite
   if (!state)
     state = {.idle_time = kMaxAge, .modification_idle_time = kMaxAge, .memory_age = kMaxAge};
   Arrivals arrivals = write.finished_arrivals;
+  bool has_unconditional_predecessor = false;
   for (const PendingWrite& other : *queues_.find_value(queue_id)) {
     if (&other == &write) continue;
     const bool is_running = other.is_running(now);
@@ -282,7 +285,9 @@ void KeyHistoryTable::add_queue_state(std::uint64_t queue_id, const PendingWrite
     }
     if (!is_predecessor(other, write) || !(write.entry.is_ordered || other.entry.is_ordered))
       continue;
-    state->predecessor_count += is_running ? 1 : 0;
+    if (is_running &&
+        (other.entry.is_ordered || !std::exchange(has_unconditional_predecessor, true)))
+      ++state->predecessor_count;
     state->has_stalled_predecessor |= !is_running && other.entry.has_own_tag;
   }
   if (write.earlier_tickets) add_earlier_tickets(*queues_.find_value(queue_id), write, now, *state);

@@ -30,7 +30,7 @@ std::optional<Duration> BallotPacer::compute_max_delay(const Tag& register_tag,
 
 Duration BallotPacer::compute_max_queue_delay(int predecessor_count, TimePoint now) {
   queue_end_time_ = now;
-  return std::min<Duration>(2 * predecessor_count * (sync_duration_ + 1ms), kMaxPollInterval);
+  return std::min<Duration>(predecessor_count * (sync_duration_ + 1ms), kMaxPollInterval);
 }
 
 }  // namespace dodeca

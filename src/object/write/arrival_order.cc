@@ -181,7 +181,7 @@ Task<> ArrivalOrder::wait_for_next_poll(TimePoint start_time) {
   const Duration min_delay = std::max(summary_.count_predecessors(), 1) * kPollIntervalPerWrite;
   // All later writes wait for this sleep, so it must not grow with the length of the wait alone.
   const Duration delay =
-      std::clamp((runtime.get_time() - start_time) / 4, min_delay, 4 * min_delay);
+      std::clamp((runtime.get_time() - start_time) / 32, min_delay, 4 * min_delay);
   return runtime.sleep_for(std::min(delay, kMaxPromptWriteAge));
 }
 

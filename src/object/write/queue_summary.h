@@ -17,7 +17,8 @@ class QueueSummary {
                           Duration arrival_error);
 
   TimePoint get_start_time() const { return round_.start_time; }
-  // Returns the number of running writes for which the write must wait.
+  // Returns the number of running writes for which the write must wait. The unconditional ones
+  // count as one, because they run concurrently.
   int count_predecessors() const;
   // For these two, see QueueState.
   bool has_stalled_predecessor() const;

@@ -86,17 +86,31 @@ TEST_F(KeyHistoryTableTest, IdleTimeOmitsTheWritesThatHaveSeenTheTicket) {
   EXPECT_EQ(query_state(stage).ticket_number, first_state.ticket_number);
 }
 
+// The unconditional predecessors run concurrently, and so count as one.
 TEST_F(KeyHistoryTableTest, UnconditionalWriteWaitsOnlyForOrderedOnes) {
   stage_write(make_stage(1, object_));
   EXPECT_EQ(stage_write(make_stage(2, object_, {}, true)).queue_state->predecessor_count, 1);
   EXPECT_EQ(stage_write(make_stage(3, object_)).queue_state->predecessor_count, 1);
-  EXPECT_EQ(stage_write(make_stage(4, object_, {}, true)).queue_state->predecessor_count, 3);
+  EXPECT_EQ(stage_write(make_stage(4, object_, {}, true)).queue_state->predecessor_count, 2);
   const ObjectKey version = make_version_key(object_, {1, 1, {1, 1}});
   PutWriteRequest change = make_stage(5, version, {}, true);
   EXPECT_EQ(stage_write(change).queue_state->predecessor_count, 0);
   change = make_stage(6, version, {}, true);
   change.queue_entry->selects_latest_version = true;
-  EXPECT_EQ(stage_write(change).queue_state->predecessor_count, 5);
+  EXPECT_EQ(stage_write(change).queue_state->predecessor_count, 4);
+}
+
+TEST_F(KeyHistoryTableTest, FinishedChangeOfALaterVersionBlocksNoChangeOfItsFirstBase) {
+  const auto make_change = [&](std::uint64_t id, std::uint64_t version_counter) {
+    PutWriteRequest change =
+        make_stage(id, make_version_key(object_, {1, 1, {1, version_counter}}), {}, true);
+    change.queue_entry->selects_latest_version = true;
+    return change;
+  };
+  stage_write(make_change(2, 1));
+  stage_write(make_change(2, 2));
+  ASSERT_TRUE(commit_write(make_change(2, 2), WriteKind::kTagRevision));
+  EXPECT_EQ(stage_write(make_change(3, 1)).queue_state->predecessor_count, 0);
 }
 
 TEST_F(KeyHistoryTableTest, FullQueueKeepsItsFirstWrite) {

@@ -629,14 +629,14 @@ class UnreachableCommitTest : public DelayedWriteTest,
     // Each owner then pulls from all others.
     cluster_.run_audit();
   }
-  // Starts a conditional PUT, and pauses its gateway `delay` after it has begun a rebase. Returns
+  // Starts a revision, and pauses its gateway `delay` after it has begun a rebase. Returns
   // false if it has ended by then.
   bool pause_during_rebase(Duration delay) {
     path_counts_.clear();
     other_status_.reset();
     other_requester_ = TestRequester(later_gateway_.process->get_time());
     later_gateway_.process->spawn(record_status(
-        run_write(later_gateway_, target_, Kind::kConditionalPut, "later", &other_requester_),
+        run_write(later_gateway_, target_, Kind::kRevision, "later", &other_requester_),
         other_status_));
     EXPECT_TRUE(cluster_.simulator.run_until(
         [&] { return path_counts_.contains("ordered write rebases its key"); }, 5s));
@@ -729,12 +729,9 @@ TEST_P(UnreachableCommitTest, NoReadOfEightOwnersSeesAWriteThatARebaseUndoes) {
     EXPECT_EQ(was_listed, label != "deleted");
     resume_later_write();
     labels.insert(label);
-    if (*other_status_) {
-      count_versions();
-      EXPECT_EQ(read_label(), "later");
-    } else if (label == "deleted") {
-      EXPECT_NE(read_label(), "first");
-    }
+    count_versions();
+    if (*other_status_) EXPECT_EQ(read_label(), "later");
+    if (label == "deleted") EXPECT_EQ(read_label(), "deleted");
   }
   EXPECT_THAT(labels, testing::ElementsAre("deleted", "first", "later"));
 }
@@ -757,7 +754,7 @@ TEST_P(UnreachableCommitTest, ObjectDoesNotReturnAfterTheHorizonHasPassed) {
       resume_later_write();
       if (!allows_checkpoint) cluster_.start_machine(*nodes_[5]);
       cluster_.simulator.run_for(10s);
-      if (label == "deleted") EXPECT_NE(read_label(), "first");
+      if (label == "deleted") EXPECT_EQ(read_label(), "deleted");
     }
   }
   EXPECT_GT(renewal_count, 0);
