@@ -41,6 +41,7 @@ The tickets in memory needed no change besides the third row above.
 - The first model passed without the rules for absent keys and epochs, in 1.2 million seeds each. It needed a first PUT that succeeds, few readers, and a commit between a checkpoint's pull and its end.
 - A simulation passed where it should have failed, because an idle group had not spread the failed commit. The tests now run an audit, which makes every owner pull.
 - The write remembered which bound it had handled by equality. The bound depends on which 10 owners answer, so one random seed of 400 ran ballots for 3.4 s. It now keeps the maximum.
+- The version key was chosen by the present state of the bucket. A model-run tester changed that state after the failed write, which then took effect in the other key for 47 of 77 keys. Neither model has such a change.
 
 ## Cost
 

@@ -10,15 +10,17 @@ namespace {
 // Returns the version keys that the stalled writes would enter, each with the highest of their
 // tags.
 std::map<VersionId, Tag> find_version_bounds(const std::set<Ticket>& tickets, bool is_enabled,
+                                             Epoch changed_epoch,
                                              std::optional<VersionId> latest_id) {
   std::map<VersionId, Tag> bounds;
   for (const Ticket& ticket : tickets) {
     const VersionId id{ticket.epoch, ticket.counter, ticket.id};
-    if (!is_enabled) {
-      bounds[kNullVersionId] = convert_to_tag(ticket);
-    } else if (ticket.id != WriteId() && id > latest_id) {
+    const bool is_known = ticket.id != WriteId();
+    // A write has the state of the bucket at its commit, and each change of that fences the group.
+    const bool may_have_other_state = !is_known || ticket.epoch < changed_epoch;
+    if (!is_enabled || may_have_other_state) bounds[kNullVersionId] = convert_to_tag(ticket);
+    if ((is_enabled || may_have_other_state) && is_known && id > latest_id)
       bounds[id] = convert_to_tag(ticket);
-    }
   }
   return bounds;
 }
@@ -47,7 +49,8 @@ Task<Status> void_stalled_writes(ClusterConnection& connection, ObjectKey key, E
   const std::optional<VersionId> latest_id = find_history_id(*head ? &*(*head)->version : nullptr);
   bool is_head_outdated = false;
   for (const auto& [id, bound] :
-       find_version_bounds(writes.stalled_tickets, versioning->is_enabled, latest_id)) {
+       find_version_bounds(writes.stalled_tickets, versioning->is_enabled,
+                           get_changed_epoch(*map, get_group_of_key(*map, key)), latest_id)) {
     const ObjectKey version_key = make_version_key(key, id);
     DODECA_CO_RETURN_IF_ERROR(co_await rebase_key(context, version_key, bound, begin_epoch));
     const auto record = co_await read_version(version_key);

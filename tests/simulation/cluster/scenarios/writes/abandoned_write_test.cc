@@ -691,6 +691,15 @@ TEST_P(UnreachableCommitTest, DoesNotReplaceALaterConditionalWriteOrRevision) {
   }
 }
 
+TEST_P(UnreachableCommitTest, DoesNotReplaceARevisionAfterAChangeOfTheVersioning) {
+  fail_write(Kind::kPut);
+  set_versioning(GetParam() != Versioning::kEnabled);
+  ASSERT_TRUE(write_promptly(Kind::kRevision, "later"));
+  heal_partition();
+  EXPECT_EQ(count_versions(), 1);
+  EXPECT_EQ(read_label(), "later");
+}
+
 TEST_P(UnreachableCommitTest, DoesNotReplaceThemAfterTheOwnersHaveRestarted) {
   for (const Kind later_kind : {Kind::kConditionalPut, Kind::kRevision}) {
     fail_write(Kind::kPut);
