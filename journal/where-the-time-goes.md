@@ -38,3 +38,7 @@ The disk takes 500 MB/s in 58,000 requests/s: 20,000 data writes and 19,000 inod
 
 Reads do not wait for commits on the event loop: in windows of a steady load whose writes had a p99 of 113 and 118 ms, that of the reads was 36 and 37, against 34 to 35 beside them.
 They reach the writes' latency once a stall exceeds about 200 ms, because 5,000 writes/s then occupy all 1,024 connections of the generator.
+
+## On separate machines
+
+**The question,** which one machine cannot answer: does the rebalance move its plan there, and does one slow machine still set the tail?
