@@ -42,3 +42,20 @@ They reach the writes' latency once a stall exceeds about 200 ms, because 5,000 
 ## On separate machines
 
 **The question,** which one machine cannot answer: does the rebalance move its plan there, and does one slow machine still set the tail?
+
+One run after the changes, on 65 virtual machines: 52 of 4 cores with 5 nodes each, and 12 gateways of 8 cores, each with its own generator and bucket. The network is a tunnel
+on the same cores, with a least round trip of 3 ms. The earlier column is one run of 092b771b in the same layout, **on other hosts, so the latencies do not rank the two.**
+
+| | 092b771b | Now |
+|---|---|---|
+| Plan moved | 20% | **99%** |
+| The rack's catch-up: half, 90% and all of its nodes, s | 6.9; 20.2; 21.9 | 5.0; 6.3; 6.3 |
+| Median read and write, by window, ms | 24 to 61; 83 to 168 | 12 to 18; 50 to 91 |
+| Worst window's p99 of writes: the median gateway; the worst, ms | | 248 and 348; 6,160 |
+| Requests with 503; wrong, stale or rebuilt | 11,238; none | 3,877; none |
+| A storage machine's cores: busy, of those the nodes, waiting for the disk, stolen (median) | 1.5; 0.7; not taken; 0.7 | 1.5; 0.7; 0.3; 0.6 |
+| A gateway's cores: busy, of those the daemon, stolen (median; most stolen) | 2.9; 1.5; 2.5; 4.9 | 2.9; 1.3; 1.1; 4.2 |
+
+**The plan moves, and one slow machine still sets the tail.** All errors and the worst p99 are those of the gateway whose host stole 4.2 of its 8 cores. The run does not count for that reason.
+A gateway's latency follows its steal: the median request took 12 to 20 ms up to 1.6 stolen cores, 88 ms at 3.3, and 229 ms at 4.2. Each generator had only its own gateway, and no load balancer could avoid that one.
+The machines mostly waited. The limit of a write there is three round trips and two syncs, about 13 ms.
