@@ -9,6 +9,12 @@ namespace {
 // Each further attempt follows a removal of the latest version.
 constexpr int kMaxResolutionCount = 32;
 
+Failure make_resolution_error() {
+  return make_error(ErrorCode::kUnavailable,
+                    "the latest version was removed in each of attempt_count={} attempts",
+                    kMaxResolutionCount);
+}
+
 S3Failure make_missing_version_error(std::string_view name, const VersionId& id) {
   const std::string text = format_version_id(id);
   return add_elements(make_s3_error(kNoSuchVersion, "key={} has no version with id={}", name, text),
@@ -128,15 +134,13 @@ Task<S3Result<Version>> read_selected_version(OperationContext& context) {
     DODECA_CO_RETURN_IF_ERROR(stored);
     co_return std::move(*stored->version);
   }
-  co_return make_error(ErrorCode::kUnavailable,
-                       "the latest version was removed in each of attempt_count={} attempts",
-                       kMaxResolutionCount);
+  co_return make_resolution_error();
 }
 
 Task<S3Result<Version>> revise_object(OperationContext& context, AttributeUpdate update,
                                       RevisionKind kind) {
-  // Each repetition follows a deletion and a write of the key.
-  while (true) {
+  // A repetition follows a deletion and a write of the key, or has read an outdated head.
+  for (int attempt_count = 0; attempt_count < kMaxResolutionCount; ++attempt_count) {
     const S3Result<WriteRecord> record = co_await read_record(context);
     DODECA_CO_RETURN_IF_ERROR(record);
     // The change may follow another base than `record`.
@@ -157,6 +161,7 @@ Task<S3Result<Version>> revise_object(OperationContext& context, AttributeUpdate
     if (auto failure = co_await explain_read_error(context.backend, key, error))
       co_return std::move(*failure);
   }
+  co_return make_resolution_error();
 }
 
 VersionChangeOptions make_change_options(OperationContext& context) {
