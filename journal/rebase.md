@@ -42,6 +42,7 @@ The tickets in memory needed no change besides the third row above.
 - A simulation passed where it should have failed, because an idle group had not spread the failed commit. The tests now run an audit, which makes every owner pull.
 - The write remembered which bound it had handled by equality. The bound depends on which 10 owners answer, so one random seed of 400 ran ballots for 3.4 s. It now keeps the maximum.
 - The version key was chosen by the present state of the bucket. A model-run tester changed that state after the failed write, which then took effect in the other key for 47 of 77 keys. Neither model has such a change.
+- The model of the versions checks only the state after an acknowledgement. The same tester killed the gateway between the rebases of the head and of the null version, and reads of the two then disagreed for 23 of 60 keys. A read of an unsaved null version now takes one more round.
 
 ## Cost
 

@@ -14,6 +14,7 @@
 #include "object/write/ordered_write.h"
 #include "object/write/revision.h"
 #include "object/write/two_round_write.h"
+#include "record/rebase.h"
 #include "record/tail_key.h"
 
 namespace dodeca {
@@ -61,8 +62,8 @@ class QuorumClient final : public ObjectClient {
   Task<Result<WriteRecord>> get_record(ObjectKey key, CachePolicy policy) override {
     Result<ReadResult> result = co_await read_latest_version(context_, key, kEmptyRange, policy);
     DODECA_CO_RETURN_IF_ERROR(result);
-    if (needs_confirmation(result->record))
-      DODECA_CO_RETURN_IF_ERROR(co_await confirm_read(result->record));
+    if (needs_confirmation(key, result->record))
+      DODECA_CO_RETURN_IF_ERROR(co_await confirm_read(key, result->record));
     co_return std::move(result->record);
   }
 
@@ -89,8 +90,8 @@ class QuorumClient final : public ObjectClient {
                                                           CachePolicy policy) override {
     Result<ReadResult> result = co_await read_latest_version(context_, key, range, policy);
     DODECA_CO_RETURN_IF_ERROR(result);
-    if (needs_confirmation(result->record))
-      DODECA_CO_RETURN_IF_ERROR(co_await confirm_read(result->record));
+    if (needs_confirmation(key, result->record))
+      DODECA_CO_RETURN_IF_ERROR(co_await confirm_read(key, result->record));
     if (result->record.has_tails() && result->interval.begin < result->interval.end)
       co_return co_await TailReader::open(context_, std::move(*result));
     co_return std::make_unique<StreamingReader>(context_, std::move(*result));
@@ -190,15 +191,25 @@ class QuorumClient final : public ObjectClient {
     return publishes_revisions_ && key.kind == KeyKind::kVersion;
   }
 
-  bool needs_confirmation(const WriteRecord& record) const {
-    return must_wait_for_deletion(record.key) || must_publish_revision(record.key);
+  bool must_publish_null_version(const ObjectKey& key, const WriteRecord& record) const {
+    return must_publish_revision(key) && key.version_id == kNullVersionId &&
+           is_disputable(&record) &&
+           context_.connection.get_map()->find_versioning(key.bucket) != nullptr;
   }
 
-  Task<Status> confirm_read(WriteRecord& record) {
+  // `record` is the result of a read of `key`.
+  bool needs_confirmation(const ObjectKey& key, const WriteRecord& record) const {
+    return must_wait_for_deletion(record.key) || must_publish_revision(record.key) ||
+           must_publish_null_version(key, record);
+  }
+
+  Task<Status> confirm_read(const ObjectKey& key, WriteRecord& record) {
     ClusterConnection& connection = context_.connection;
     if (must_wait_for_deletion(record.key))
       DODECA_CO_RETURN_IF_ERROR(co_await wait_for_deletion_outcome(connection, record.key.bucket));
     if (must_publish_revision(record.key)) co_return co_await publish_revision(connection, record);
+    if (must_publish_null_version(key, record))
+      co_return co_await publish_null_version(connection, record);
     co_return Status{};
   }
 

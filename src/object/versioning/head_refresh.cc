@@ -285,6 +285,18 @@ Task<Status> publish_revision(ClusterConnection& connection, WriteRecord& record
   co_return Status{};
 }
 
+Task<Status> publish_null_version(ClusterConnection& connection, const WriteRecord& record) {
+  ReadContext context{connection};
+  const Result<OptionalRecord> head = co_await HistoryReader(context, record.key).read_head();
+  DODECA_CO_RETURN_IF_ERROR(head);
+  if (!*head || !(*head)->version->extension->is_link ||
+      find_history_id(&*(*head)->version) >= get_history_id(*record.version)) {
+    co_return Status{};
+  }
+  count_rare_path("read links a null version");
+  co_return co_await refresh_head(connection, record.key);
+}
+
 Task<Status> finish_versioned_write(ClusterConnection& connection, WriteRecord record,
                                     Tag highest_tag) {
   if (needs_head_refresh(*connection.get_map(), record, highest_tag)) {

@@ -13,6 +13,10 @@ Task<Status> refresh_head(ClusterConnection& connection, ObjectKey key);
 // gives `record` the metadata and the lock that the head shows.
 Task<Status> publish_revision(ClusterConnection& connection, WriteRecord& record);
 
+// For an unsaved write that a read of the null version has returned. It refreshes the head if that
+// is a link above the write to an earlier version, as after an interrupted rebase.
+Task<Status> publish_null_version(ClusterConnection& connection, const WriteRecord& record);
+
 // What a write of a head does once `record` is saved, and owners have replied with `highest_tag`.
 Task<Status> finish_versioned_write(ClusterConnection& connection, WriteRecord record,
                                     Tag highest_tag);

@@ -731,6 +731,11 @@ TEST_P(UnreachableCommitTest, NoReadOfEightOwnersSeesAWriteThatARebaseUndoes) {
     fail_write(Kind::kDeletion);
     is_running = pause_during_rebase(delay);
     heal_partition();
+    if (GetParam() == Versioning::kSuspended) {
+      const WriteRecord null_version =
+          run_task(versions_.read_version(make_version_key(target_.key, kNullVersionId))).value();
+      EXPECT_EQ(is_deleted(*null_version.version), read_label() == "deleted");
+    }
     const bool was_listed = is_listed();
     partition_ = cluster_.add_partition({{&operator_}, {nodes_.begin() + 1, nodes_.begin() + 5}});
     const std::string label = read_label();
