@@ -26,5 +26,13 @@ work still used the link without being counted. [H103](bug-H103-catch-up-collaps
 | Marking a source as slow when its late reply arrives | The refill beside a slow link took 10.4 s. The destination avoided the decoders that waited for the slow source, and so sent its batches to those that had not yet met it |
 | **Marking it as soon as its call is late** | 7.3 s |
 
+`FrozenDecodersAndSourcesCostLessThanATimeout` first passed at its own seed and failed at 4 of 12 others, where the old code had failed at none. Each step below was on top of the last.
+
+| Cause | Change | Seeds that failed, of 20 |
+|---|---|---|
+| The replies after a freeze raised the median, so a frozen decoder no longer counted as silent, and could be chosen again | An overdue decoder stays so, and a replacement prefers the node that has just answered | 3 |
+| The halved window replaced one decoder at a time | After a prompt batch, only the maximum bounds a replacement | 1 |
+| The median also rose within the 500 ms of a later attempt | An attempt keeps the threshold of its start | 0 |
+
 Our first two simulations of the slow node showed no gain, 4.9 and 5.8 s before against 6.0 and 7.1 s after. The simulator's link is one lossless queue, in which the
 slow node's pongs waited too, so the old code avoided it as silent. Smaller TCP windows reproduced what real processes had shown.

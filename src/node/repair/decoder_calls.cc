@@ -46,15 +46,15 @@ class DecoderCalls {
   struct Attempt {
     Holder decoder;
     TimePoint start_time;
+    // A congested link delays pings too, so it grows with the latency of the earlier replies.
+    Duration max_silence{};
     RepairWindow::Reservation reservation;
   };
 
   TimePoint get_time() const { return context_.runtime.get_time(); }
 
-  // A congested link delays pings too, so the threshold grows with the latency of the replies.
-  bool is_silent(const Holder& decoder) const {
-    return context_.connection.get_rpc_client().get_unresponsive_duration(decoder.address) >
-           std::max(kMaxSilence, calls_.get_expected_latency());
+  Duration get_silence(const Holder& decoder) const {
+    return context_.connection.get_rpc_client().get_unresponsive_duration(decoder.address);
   }
 
   // Returns the slot of a source outside this node's rack that has not been asked.
@@ -82,10 +82,12 @@ class DecoderCalls {
     const std::size_t source_count = std::min<std::size_t>(slots.size(), kDataSlotCount);
     std::rotate(slots.begin(), slots.begin() + context_.runtime.generate_random() % source_count,
                 slots.begin() + source_count);
-    // The count of pending calls keeps a slow decoder from collecting the whole window.
+    // The count of pending calls keeps a slow decoder from collecting the whole window. A
+    // replacement prefers the one that has just answered, because an idle one may be frozen too.
     return std::ranges::min(slots, {}, [&](SlotIndex slot) {
       const Holder& owner = route.holders[slot];
-      return std::tuple(is_silent(owner), window_.is_slow(owner.node),
+      return std::tuple(get_silence(owner) > kMaxSilence, window_.is_slow(owner.node),
+                        !asked_slots_.empty() && owner.node != window_.get_last_answering_node(),
                         window_.get_pending_call_count(owner.node));
     });
   }
@@ -100,7 +102,8 @@ class DecoderCalls {
     }
     const Holder& decoder = route.holders[*slot];
     asked_slots_.insert(*slot);
-    attempts_[*slot] = {decoder, get_time(), std::move(reservation)};
+    attempts_[*slot] = {decoder, get_time(), std::max(kMaxSilence, calls_.get_expected_latency()),
+                        std::move(reservation)};
     calls_.add_call(*slot, decoder.node,
                     context_.connection.get_rpc_client().call(
                         decoder.address, DecodePiecesRequest{route.make_header(*slot), batch_},
@@ -109,7 +112,7 @@ class DecoderCalls {
 
   // A decoder that answers pings is replaced only if later calls show that this node's link works.
   bool is_overdue(const Attempt& attempt) const {
-    return is_silent(attempt.decoder) ||
+    return get_silence(attempt.decoder) > attempt.max_silence ||
            (window_.has_reply_to_later_call(attempt.start_time) &&
             get_time() - attempt.start_time >
                 std::max(kLongBatchHedgeDelay, 2 * calls_.get_expected_latency()));

@@ -37,6 +37,7 @@ Task<std::optional<RepairCalls::Reply>> RepairCalls::receive_reply(TimePoint dea
   if (reply->second) {
     last_latency_ = latency;
     window_.last_answered_call_time_ = std::max(window_.last_answered_call_time_, call.start_time);
+    window_.last_answering_node_ = call.node;
     window_.latencies_.push_back(latency);
   }
   co_return reply;

@@ -54,6 +54,7 @@ Task<RepairWindow::Reservation> RepairWindow::acquire_bytes(std::uint64_t byte_c
   Request request;
   request.window = this;
   request.byte_count = byte_count;
+  request.is_replacement = is_replacement;
   requests_.insert(is_replacement ? requests_.begin() : requests_.end(), request);
   grant_requests();
   if (request.is_linked()) co_await request.granted.wait();
@@ -64,6 +65,7 @@ void RepairWindow::record_batch(TimePoint start_time, std::uint64_t received_byt
   last_batch_time_ = runtime_.get_time();
   const Duration slack = kMaxBatchDuration - (last_batch_time_ - start_time);
   if (slack <= 0s) return record_timeout(start_time);
+  has_prompt_batch_ |= received_bytes > 0;
   // At most doubles per round trip, and less as the batches approach kMaxBatchDuration.
   const std::uint64_t increase = received_bytes * (slack / 1ms) / (kMaxBatchDuration / 1ms);
   limit_bytes_ = std::min(max_bytes_, limit_bytes_ + increase);
@@ -75,6 +77,7 @@ void RepairWindow::record_timeout(TimePoint start_time) {
   count_rare_path("a repair window shrinks");
   decrease_time_ = runtime_.get_time();
   limit_bytes_ /= 2;
+  has_prompt_batch_ = false;
 }
 
 Duration RepairWindow::get_median_latency() const {
@@ -90,14 +93,15 @@ int RepairWindow::get_pending_call_count(NodeId node) const {
                                                         : 0;
 }
 
-bool RepairWindow::has_room(std::uint64_t byte_count) const {
+bool RepairWindow::has_room(const Request& request) const {
+  const bool ignores_limit = active_bytes_ == 0 || (request.is_replacement && has_prompt_batch_);
   const std::uint64_t charged_bytes = active_bytes_ + overdue_bytes_;
   return charged_bytes == 0 ||
-         charged_bytes + byte_count <= (active_bytes_ == 0 ? max_bytes_ : limit_bytes_);
+         charged_bytes + request.byte_count <= (ignores_limit ? max_bytes_ : limit_bytes_);
 }
 
 void RepairWindow::grant_requests() {
-  while (!requests_.empty() && has_room(requests_.front().byte_count)) {
+  while (!requests_.empty() && has_room(requests_.front())) {
     Request& request = requests_.front();
     request.unlink();
     request.reservation = Reservation(*this, request.byte_count, /*is_overdue=*/false);

@@ -42,7 +42,8 @@ class RepairWindow {
   RepairWindow(Runtime& runtime, LateReplyTracker& late_peers, std::uint64_t max_bytes)
       : runtime_(runtime), late_peers_(late_peers), max_bytes_(max_bytes) {}
 
-  // Admits batches in order. The replacement of an overdue call precedes new batches.
+  // Admits batches in order. The replacement of an overdue call precedes new batches. After
+  // a prompt batch, which shows that the peer and not the link is slow, only the maximum bounds it.
   Task<Reservation> acquire_bytes(std::uint64_t byte_count, bool is_replacement = false);
   // Charges bytes without waiting, as overdue ones. They delay the next batches.
   Reservation charge_bytes(std::uint64_t byte_count) { return {*this, byte_count, true}; }
@@ -57,6 +58,7 @@ class RepairWindow {
   Duration get_median_latency() const;
   // Returns whether a call that began after `time` has succeeded.
   bool has_reply_to_later_call(TimePoint time) const { return last_answered_call_time_ > time; }
+  NodeId get_last_answering_node() const { return last_answering_node_; }
   int get_pending_call_count(NodeId node) const;
   // Returns whether `node` has recently taken several times as long for a call as its peers.
   bool is_slow(NodeId node) const { return late_peers_.is_slow(node, runtime_.get_time()); }
@@ -69,6 +71,7 @@ class RepairWindow {
 
     RepairWindow* window = nullptr;
     std::uint64_t byte_count = 0;
+    bool is_replacement = false;
     Reservation reservation;
     Notifier granted;
   };
@@ -77,7 +80,7 @@ class RepairWindow {
   std::uint64_t& get_charged_bytes(bool is_overdue) {
     return is_overdue ? overdue_bytes_ : active_bytes_;
   }
-  bool has_room(std::uint64_t byte_count) const;
+  bool has_room(const Request& request) const;
   void grant_requests();
 
   Runtime& runtime_;
@@ -86,9 +89,11 @@ class RepairWindow {
   std::uint64_t limit_bytes_ = get_initial_limit();
   std::uint64_t active_bytes_ = 0;
   std::uint64_t overdue_bytes_ = 0;
+  bool has_prompt_batch_ = false;  // Since decrease_time_.
   TimePoint decrease_time_ = TimePoint::min();
   TimePoint last_batch_time_ = runtime_.get_time();
   TimePoint last_answered_call_time_ = TimePoint::min();
+  NodeId last_answering_node_ = kNoNode;
   boost::circular_buffer<Duration> latencies_{15};
   std::vector<int> pending_call_counts_;  // By node id.
   UnlinkingList<Request> requests_;
