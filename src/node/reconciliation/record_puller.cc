@@ -197,6 +197,8 @@ Task<Status> RecordPuller::pull_records(ShardId shard, SlotSet slots,
     if (!status && has_error_code(sources, ErrorCode::kUnavailable)) break;
     DODECA_CO_RETURN_IF_ERROR(sources);
     for (Source source : *sources) {
+      if (options.waits_for_turn && get_work_class(shard) == WorkClass::kRepair)
+        select_equal_source(source);
       source.options = options;
       status = co_await pull_differences(shard, source);
       options.waits_for_turn = false;
@@ -208,6 +210,19 @@ Task<Status> RecordPuller::pull_records(ShardId shard, SlotSet slots,
   } while (slots.size() >= kReadQuorum && (has_error_code(status, ErrorCode::kTimeout) ||
                                            has_error_code(status, ErrorCode::kUnavailable)));
   co_return status;
+}
+
+// The summaries of all shards arrive together, so the fastest peer would be the source of all.
+void RecordPuller::select_equal_source(Source& source) const {
+  if (source.synced_slots.empty()) return;
+  const GroupId group = source.header.shard.group;
+  auto position = static_cast<int>(mix_bits(to_integer(group)) % source.synced_slots.size());
+  for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+    if (!source.synced_slots.contains(slot) || position-- != 0) continue;
+    // The header keeps the epoch of the summary, so a new owner of that slot rejects it.
+    source.header.shard.slot = slot;
+    source.address = make_route(*connection_.get_map(), group).holders[slot].address;
+  }
 }
 
 // Writes and leases may be waiting for the records of an owner without a lease.
