@@ -6,7 +6,7 @@
 |---|---|---|
 | A rack of 20 nodes returned behind 100 Mbit/s. It stored at most 8 of 384 MiB in 91 s, while the link carried 1,070 MiB | A timeout was answered with more work. After 500 ms of silence a node abandoned a decoder whose reply still arrived, and fetched 8 to 11 times as much to decode locally. That silenced further decoders | 384 MiB in 34 s, with 390 MiB on the link, which needs 32 s |
 | In the simulator, a catch-up of small pieces behind 1 MiB/s read from 11 sources instead of 8 | The hedge delay was 200 ms, whatever the link | 65 s, where the link needs 64 s |
-| One node with 100 Mbit/s slowed the refill of another to 13 to 19 MB/s | Decoders and sources were chosen without regard to their speed, so the slow node's batches soon held the whole window | 55 MB/s, start included. Most of those 7 s are the 2 s for which each decoder waits before its first hedge |
+| One node with 100 Mbit/s slowed the refill of another to 13 to 19 MB/s | Decoders and sources were chosen without regard to their speed, so the slow node's batches soon held the whole window | 55 and 64 MB/s, start included. A decoder that meets the slow source still waits 2 s before its first hedge |
 
 **Fix.** All repairs share [one rule](repair-window.md) for their work in flight.
 

@@ -29,3 +29,6 @@
 - A node that is catching up keeps the records of a deleted bucket for up to 10 minutes longer, unless it is full.
 - A pull looks up the key of each saved tombstone, and fetches that of a large object twice, besides listing the leaf of that object. If the source of a copy is overwritten instead of deleted, the pull can
   still free its piece first, and then decodes it once. Deferring overwrites would let an upload's tombstone precede its completion.
+
+A model-run review found that the wait for the whole catch-up let a half-full node fill its disk beside the deleted bucket, for 31 s. It now waits only for the records.
+`DeletedBucketIsRemovedBeforeTheMissedPiecesArrive` shows that. Waiting for `is_synced` was not enough: a node that returns from a partition stays synced.

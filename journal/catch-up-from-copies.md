@@ -46,4 +46,4 @@ These three were not run separately.
 The returning nodes' own cost hardly changed: 30 records and 30 pieces per shard, each applied to the log and the index, and a fifth of their time in first touches of memory.
 
 A model-run review found a mistake in the shared summaries: they arrive together, so the fastest peer became the source of every shard's records, 643 kB against 74 kB from each other.
-Its freeze then delayed the catch-up by 5 s instead of 2. A leased node now selects by the group among the owners with equal hashes.
+When it froze, the catch-up took 6 s instead of 2.7. A leased node now selects by the group among the owners with equal hashes, and takes 4.3 s: a source that freezes after its summary is still asked.

@@ -116,6 +116,7 @@ class ShardState {
   // The highest begin epoch of a staged write that this owner, or a source of its sync, has left
   // out for lack of space. See ShardTable::may_lack_stages.
   Epoch omitted_stage_epoch = 0;
+  Epoch pulled_epoch = 0;  // Of the map at the start of the last catch-up pass that has pulled.
   CollectionState collection;
   // Where the verification of a rebuilt index continues after a fence. No checkpoint can commit
   // without this owner, so it stays valid. Empty at the end.

@@ -152,14 +152,16 @@ Task<> GarbageCollector::collect_shard(ShardState& shard) {
 }
 
 // A copy that this node has missed may link the blobs of a deleted bucket, which it would have to
-// decode again after their removal. A full node may need their space for its catch-up.
+// decode again after their removal. The links are records, so it waits for no piece.
+// A full node may need their space for its catch-up.
 Task<> GarbageCollector::wait_for_catch_up() {
   Runtime& runtime = connection_.get_runtime();
   const auto is_behind = [this](const auto& entry) {
     const ShardState& shard = *entry.second;
+    const NodeInfo& node = connection_.get_map()->get_node(table_.get_node_id());
     return table_.has_synced_as_owner(shard) &&
-           (shard.is_catch_up_due() ||
-            !connection_.get_map()->get_node(table_.get_node_id()).is_up);
+           (!node.is_up || (shard.is_catch_up_due() &&
+                            shard.pulled_epoch < std::max<Epoch>(node.catch_up_epoch, 1)));
   };
   const TimePoint deadline = runtime.get_time() + kCatchUpTimeout;
   while (runtime.get_time() < deadline && !store_.get_usage().is_full &&

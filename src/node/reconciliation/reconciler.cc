@@ -179,6 +179,7 @@ Task<Status> Reconciler::run_catch_up_pass(ShardState& shard) {
     DODECA_CO_RETURN_IF_ERROR(co_await puller_.pull_for_sync(shard.id));
     DODECA_CO_RETURN_IF_ERROR(co_await advance_marks(shard, /*is_filled=*/false));
     shard.finish_sync();
+    shard.pulled_epoch = epoch;
     if (!list_former_owners(connection_.get_map()->get_group(shard.id.group), shard.id.slot)
              .empty())
       DODECA_CO_RETURN_IF_ERROR(co_await verifier.verify_shard(shard.id, WorkClass::kRepair));

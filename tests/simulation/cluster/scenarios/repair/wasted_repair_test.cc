@@ -121,6 +121,24 @@ TEST_F(WastedRepairTest, RestartedNodeKeepsTheLinkedPiecesOfADeletedBucket) {
   EXPECT_FALSE(buckets.value().contains(cluster_.get_bucket()));
 }
 
+// The link needs 24 s for the missed pieces.
+TEST_F(WastedRepairTest, DeletedBucketIsRemovedBeforeTheMissedPiecesArrive) {
+  put_objects(1);
+  cluster_.stop_node(node_);
+  rename_bucket();
+  for (int index = 0; index < 6; ++index) {
+    const auto writer = operator_.client->begin_write({BucketId{2}, std::to_string(index)});
+    ASSERT_TRUE(run_task(writer->append(Buffer(std::string(kObjectSize, 'x')))));
+    ASSERT_TRUE(run_task(writer->commit({})));
+  }
+  cluster_.simulator.get_network().limit_link_rate({node_.address.host}, kPieceSize / 4);
+  cluster_.start_machine(node_);
+  cluster_.simulator.run_for(15s);
+  const auto buckets =
+      cluster_.simulator.run_task(*node_.process, node_.node->get_store().list_buckets());
+  EXPECT_FALSE(buckets.value().contains(cluster_.get_bucket()));
+}
+
 TEST_F(WastedRepairTest, PartitionedNodeKeepsTheLinkedPiecesOfADeletedBucket) {
   put_objects(1);
   cluster_.simulator.get_network().isolate_host(node_.address.host);
