@@ -13,3 +13,6 @@ arrival by the lowest median that any 10 of them can give. That is the fifth low
 
 **Cost, counted.** A completion or abort that is over 250 ms old has one more listing of the parts, and one round to 12 owners, which waits at most 100 ms. If 5 owners are slow or silent, it gets 503
 until its last part is older than the error of those clocks.
+
+**100 ms were not enough.** A model-run review put 4 owners 120 ms away, and one other clock 10 minutes behind. That clock was then the lowest median of 8 samples, and 15 of 15 completions got 503.
+With fewer than 10 samples, a second round now waits for 10, as the ballot does. `OneSlowClockBesideDistantOwnersRefusesOnlyAnEarlierRequest` failed before.

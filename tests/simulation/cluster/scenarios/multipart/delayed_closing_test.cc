@@ -78,6 +78,22 @@ TEST_P(DelayedClosingTest, KeepsALaterPartOfAGatewayThatFollowsTheSlowHalfOfTheC
   EXPECT_TRUE(close_upload(upload, late_time));
 }
 
+TEST_P(DelayedClosingTest, OneSlowClockBesideDistantOwnersRefusesOnlyAnEarlierRequest) {
+  ObjectClient& client = *machine_.client;
+  const ObjectKey key = cluster_.make_key("key");
+  const ObjectKey upload = make_upload_key(key, run_task(client.create_upload(key, {})).value());
+  const TimePoint early_time = machine_.process->get_time();
+  cluster_.simulator.run_for(300ms);
+  ASSERT_TRUE(run_task(write_part(client, make_part_key(upload, 1), 1, 1000)));
+  const TimePoint late_time = machine_.process->get_time();
+  cluster_.get_nodes()[0]->process->shift_wall_clock(-10min);
+  for (const Machine* node : std::span(cluster_.get_nodes()).last(4))
+    cluster_.simulator.get_network().set_host_delay(node->address.host, 120ms);
+  cluster_.simulator.run_for(1s);
+  EXPECT_TRUE(has_error_code(close_upload(upload, early_time), ErrorCode::kSuperseded));
+  EXPECT_TRUE(close_upload(upload, late_time));
+}
+
 INSTANTIATE_TEST_SUITE_P(Requests, DelayedClosingTest, testing::Bool());
 
 }  // namespace
