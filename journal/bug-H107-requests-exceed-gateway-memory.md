@@ -11,13 +11,17 @@
 **Fix.** Whatever a request holds, it has reserved.
 
 - A reader whose window is smaller than its copy keeps the first blocks in a new buffer, and reads the rest from the owners. A range gets a buffer of its own too.
-- A batch reserves 32 KiB for each concurrent deletion. It takes them from the pool of the small requests while half of that is free, and otherwise waits among the large ones.
+- A batch begins with one worker, which takes no more memory than a DeleteObject. Before each deletion it adds workers, up to 32, for which it can reserve 32 KiB without waiting.
+  They leave the small and the large requests about half of their pools.
 - `S3Service` reserves each response of a read above 4 KiB whose operation has reserved nothing. If it must wait, it drops the response and repeats the read afterwards. So a new operation cannot forget it.
 
-**Cost.** While half of the downloads' pool is in use, a copy above 64 KiB saves the owners no read. A batch can now get `SlowDown`.
+**Cost.** While half of the downloads' pool is in use, a copy above 64 KiB saves the owners no read. A batch runs with fewer workers while memory is short.
+
+**The first fix caused false refusals**, which a model-run reviewer found. A batch reserved all 32 workers at once, and otherwise waited in the queue of the large requests, behind any upload.
+With 171 MiB and 8 slow PUTs of 8 MiB, 5 or 6 of 24 batches of 1,000 keys got `SlowDown` after 5 s, and without uploads 79 of 150. The second row of the table was measured with that fix.
 
 **Options.** Keeping the copy's reservation for the whole download would let slow clients hold the pool that all reads need for decoding.
 Batches that wait only in the pool of the small requests would starve small PUTs, and only in that of the large ones they would wait behind any burst of uploads.
 
 **Test.** `BatchesRunOnlyTheDeletionsThatTheyHaveReserved`, `UnreadBucketListingsAreBounded` and `DownloadKeepsOnlyThePartOfACopyThatItsWindowHolds` fail without the fix.
-The first replaces an expected failure that measured the gateway's peak memory.
+The first also fails if a batch is refused, as with the first fix. `test_batch_deletions_stay_within_buffer_memory` measures a gateway's peak memory.

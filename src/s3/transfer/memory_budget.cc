@@ -46,12 +46,10 @@ Task<Result<MemoryBudget::Reservation>> MemoryBudget::reserve_or_borrow(MemoryPo
   co_return co_await own_pool.reserve(size);
 }
 
-Task<Result<MemoryBudget::Reservation>> MemoryBudget::reserve_for_deletions(
-    std::size_t deletion_count) {
-  const std::size_t size = deletion_count * kDeletionSize;
-  if (auto reservation = try_reserve_above_margin(small_pool_, size, small_capacity_ / 2))
-    co_return std::move(*reservation);
-  co_return co_await large_pool_.reserve(size);
+std::optional<MemoryBudget::Reservation> MemoryBudget::try_reserve_for_deletion() {
+  if (auto reservation = try_reserve_above_margin(small_pool_, kDeletionSize, small_capacity_ / 2))
+    return reservation;
+  return try_reserve_above_margin(large_pool_, kDeletionSize, download_capacity_ / 2);
 }
 
 std::optional<MemoryBudget::Reservation> MemoryBudget::try_reserve_blocks(std::size_t size) {

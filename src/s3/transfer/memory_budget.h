@@ -68,9 +68,9 @@ class MemoryBudget {
   std::optional<Reservation> try_reserve_for_listing(std::size_t size) {
     return try_reserve_or_borrow(listing_pool_, size);
   }
-  // For the concurrent deletions of a batch, which can last for seconds. It leaves the small
-  // requests half of their pool, and otherwise waits among the large ones.
-  Task<Result<Reservation>> reserve_for_deletions(std::size_t deletion_count);
+  // For a further concurrent deletion of a batch, which can last for seconds. It leaves the small
+  // and the large requests about half of their pools.
+  std::optional<Reservation> try_reserve_for_deletion();
   // A BlockReserver. It may use free space of the downloads and of the large requests, but leaves
   // them an eighth and about half of their pools.
   std::optional<Reservation> try_reserve_blocks(std::size_t size);

@@ -213,11 +213,9 @@ TEST_F(AdmissionTest, BatchesRunOnlyTheDeletionsThatTheyHaveReserved) {
   EXPECT_LT(deletion_count * (32 << 10), kMaxBufferedBytes / 2);
   backend_.before_object_operation = nullptr;
   put_object("small", "content");
-  std::map<std::string, int> counts;
+  // A batch without free memory runs with one worker, instead of being refused.
   for (TestConnection& connection : connections_)
-    ++counts[connection.read_response().get_outcome()];
-  EXPECT_EQ(counts["200"], deletion_count / 32);
-  EXPECT_EQ(counts["503 SlowDown"], connections_.size() - counts["200"]);
+    EXPECT_EQ(connection.read_response().get_outcome(), "200");
 }
 
 TEST_F(AdmissionTest, UnreadBucketListingsAreBounded) {

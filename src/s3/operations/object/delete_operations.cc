@@ -34,6 +34,7 @@ struct DeletionBatch {
   std::map<std::string_view, int> remaining_version_counts;
   bool is_quiet = false;
   std::size_t next_index = 0;
+  std::size_t worker_count = 1;
   TimePoint deadline;
   // After kNoMajority, kConnectionLost or a failure after `deadline`, the remaining keys fail
   // without waiting for their own timeouts.
@@ -97,8 +98,17 @@ Task<Status> run_entry(OperationContext& context, DeletionBatch& batch, BatchEnt
   co_return status ? refresh_status : status;
 }
 
-Task<> run_deletions(OperationContext& context, DeletionBatch& batch) {
+// Before each deletion, adds as many workers to `workers` as the memory budget has room for.
+Task<> run_deletions(OperationContext& context, DeletionBatch& batch, TaskScope& workers,
+                     [[maybe_unused]] MemoryBudget::Reservation reservation) {
   while (batch.next_index < batch.deletions.size()) {
+    if (batch.worker_count < std::min(batch.deletions.size(), kConcurrentDeletionCount)) {
+      if (auto next_reservation = context.memory_budget.try_reserve_for_deletion()) {
+        ++batch.worker_count;
+        workers.spawn(run_deletions(context, batch, workers, std::move(*next_reservation)));
+        continue;  // The new worker may have taken the last entry.
+      }
+    }
     batch.client_status = context.check_client_waits();
     if (!batch.client_status) break;
     BatchEntry& deletion = batch.deletions[batch.next_index++];
@@ -160,25 +170,11 @@ Task<S3Status> confirm_unwritten_result(OperationContext& context) {
   return confirm_bucket(context.backend, context.request.bucket, context.bucket_id);
 }
 
-std::size_t get_worker_count(const DeletionBatch& batch) {
-  return std::min(batch.deletions.size(), kConcurrentDeletionCount);
-}
-
-// A large reservation for the body has room for the deletions once its text is freed. Two waits in
-// one pool could also deadlock.
-Task<Result<MemoryBudget::Reservation>> reserve_workers(OperationContext& context,
-                                                        const DeletionBatch& batch) {
-  const std::optional<std::uint64_t> body_size = context.request.http.content_length;
-  if (!body_size || MemoryBudget::is_large(4 * *body_size)) co_return MemoryBudget::Reservation();
-  co_return co_await context.memory_budget.reserve_for_deletions(get_worker_count(batch));
-}
-
 OperationTask run_batch(OperationContext& context, DeletionBatch& batch) {
   batch.deadline = context.runtime.get_time() + kBatchTimeout;
   TaskScope workers;
-  for (std::size_t index = 0; index < get_worker_count(batch); ++index) {
-    workers.spawn(run_deletions(context, batch));
-  }
+  // The first worker takes no more memory than a DeleteObject, so a batch never waits for it.
+  workers.spawn(run_deletions(context, batch, workers, {}));
   co_await workers.join_all();
   DODECA_CO_RETURN_IF_ERROR(batch.client_status);
   // Clients repeat a failed request, but some ignore the errors of single keys.
@@ -228,8 +224,6 @@ OperationTask delete_objects(OperationContext& context) {
   S3Result<DeletionBatch> batch = parse_batch(**root);
   DODECA_CO_RETURN_IF_ERROR(batch);
   root->reset();
-  const Result<MemoryBudget::Reservation> reservation = co_await reserve_workers(context, *batch);
-  DODECA_CO_RETURN_IF_ERROR(reservation);
   for (std::size_t count = 0; BatchEntry & deletion : batch->deletions) {
     if (!deletion.status) continue;
     if (++count % kDecisionsPerTurn == 0) co_await context.runtime.yield_to_event_loop();
