@@ -23,5 +23,5 @@ If clients write at the same time, a running re-encoding can still be refused, a
 **Options, not built.** With a plain limit and no reservation, re-encodings that begin together all fail halfway, and leave the space up to the limit as garbage.
 A check of the owners' usage by the re-encoding node has the same race.
 
-**Test.** Both cases of `BackgroundSpaceTest` fail without the fix. They replace an expected failure that waited 20 s for a 507.
+**Test.** Both cases of `BackgroundSpaceTest` fail without the fix. `test_reencoding_leaves_space_for_clients`, the former expected failure, checks on real processes that no PUT gets 507 for 20 s.
 With 600 objects the case of the copies passed without the fix: the simulated flash was full only after 1,194, and with the fix after 2,350.

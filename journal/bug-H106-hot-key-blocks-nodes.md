@@ -33,3 +33,4 @@ Rows only for the tails of copies, without the first 8, would make each repair o
 
 **Test.** `HotKeyTest` counts index reads and the size of the largest row; two of its cases fail without the fix. `LinkRowTest` follows the rows through repairs, restarts and removals.
 `HistoryLookupTest` applies random batches to an uncached index, where a read that no step has loaded aborts. They replace an expected failure that compared CPU times.
+That test is not kept as a passing one: a ratio of CPU times is a speed target, which belongs in a benchmark.

@@ -11,5 +11,9 @@ def _read_field(pid: int, file_name: str, field: str) -> int:
     return int(re.findall(rf"^{field}:\s*(\d+)", text, re.MULTILINE)[0])
 
 
+def get_peak_memory_bytes(cluster: ObservedCluster, name: str) -> int:
+    return _read_field(cluster.get_process(name)["pid"], "status", "VmHWM") << 10
+
+
 def count_node_read_bytes(cluster: ObservedCluster) -> int:
     return sum(_read_field(node["pid"], "io", "rchar") for node in cluster.list_processes("node"))
