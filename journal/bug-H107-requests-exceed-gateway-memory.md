@@ -19,6 +19,7 @@
 
 **The first fix caused false refusals**, which a model-run reviewer found. A batch reserved all 32 workers at once, and otherwise waited in the queue of the large requests, behind any upload.
 With 171 MiB and 8 slow PUTs of 8 MiB, 5 or 6 of 24 batches of 1,000 keys got `SlowDown` after 5 s, and without uploads 79 of 150. The second row of the table was measured with that fix.
+Now all 24 and all 150 succeed, and the load of that row takes 126 to 128 MiB (two runs); in the run that counted them, none of 2,641 batches failed.
 
 **Options.** Keeping the copy's reservation for the whole download would let slow clients hold the pool that all reads need for decoding.
 Batches that wait only in the pool of the small requests would starve small PUTs, and only in that of the large ones they would wait behind any burst of uploads.
