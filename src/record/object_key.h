@@ -51,7 +51,7 @@ struct ObjectKey {
   std::uint32_t part_number = 0;  // In [1, kMaxPartNumber] for kPart, and otherwise zero.
   Boxed<VersionId> version_id;    // Only for kVersion, and for the registers of such a key.
 
-  bool is_register() const { return kind >= KeyKind::kPromise; }
+  bool is_register() const { return kind >= KeyKind::kPromise && kind <= KeyKind::kRebase; }
   auto operator<=>(const ObjectKey&) const = default;
 
   // The conversions of common/serialization.h; see record/format_conversion.cc.
