@@ -63,8 +63,6 @@ class Runtime {
   virtual Duration get_cpu_delay() const = 0;
   // Work that is due at a poll needs no wake-up of its own, and includes the input of that poll.
   virtual PollSchedule get_poll_schedule() const { return {}; }
-  // Lets the loop poll only every millisecond until `end_time`. It changes only latencies.
-  virtual void allow_poll_delays(TimePoint /*end_time*/) {}
   WorkScheduler& get_scheduler() { return *scheduler_; }
 
   // Starts or restarts `timer`. Timers with equal deadlines run in the order of their start.
