@@ -78,12 +78,12 @@ def describe_machine(rack: str) -> JsonObject:
     return {"dodeca_rack": rack, "dodeca_disks": disks}
 
 
-@pytest.mark.usefixtures("firewall")  # The addresses are fixed.
 def test_playbook_fails_without_a_host(trial_directory: Path) -> None:
     output = run_playbook(trial_directory, {}, [])
     assert "its group dodeca has no host" in output and "failed=1" in output, output
 
 
+@pytest.mark.usefixtures("firewall")  # The addresses are fixed.
 def test_role_deploys_a_cluster_and_adds_a_rack(trial_directory: Path) -> None:
     def query_json(*arguments: str) -> JsonObject:
         config_path = trial_directory / "admin" / "admin.toml"
