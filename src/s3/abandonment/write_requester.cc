@@ -1,5 +1,6 @@
 #include "s3/abandonment/write_requester.h"
 
+#include "s3/abandonment/age_sample.h"
 #include "s3/abandonment/client_profile.h"
 
 namespace dodeca::s3 {
@@ -68,8 +69,8 @@ std::optional<Duration> WriteRequester::get_header_age() const {
 
 Task<Status> WriteRequester::finish_request() {
   if (arrival_) co_return check_connection();
-  const Duration age = exchange_.get_input_age();
-  const TimePoint now = runtime_.get_time();
+  const auto [age, now] = sample_age([this] { return exchange_.get_input_age(); },
+                                     [this] { return runtime_.get_time(); });
   arrival_ = {now - std::max(age - kInputAgeResolution, Duration()),
               now - std::max(age - kMaxInputAgeError, Duration())};
   // Such a client would not repeat a write that is refused only because its order is uncertain.
