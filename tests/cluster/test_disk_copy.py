@@ -160,8 +160,9 @@ def test_new_disk_that_fails_during_the_copy_back_is_replaced_again(
         assert swap.wait_for_report()["finished_nodes"] == ["r06n01"]
 
 
+@pytest.mark.parametrize("is_down", [False, True])
 def test_swap_without_a_spare_node_keeps_the_pieces_of_lost_objects(
-    start_cluster: ClusterFactory,
+    start_cluster: ClusterFactory, is_down: bool
 ) -> None:
     cluster = start_cluster("--racks=17", "--groups=1")
     objects = cluster.create_objects()
@@ -176,10 +177,13 @@ def test_swap_without_a_spare_node_keeps_the_pieces_of_lost_objects(
         lambda status: status["lost_object_count"] == 3 and get_min_available_pieces(status) == 12,
         "the spare nodes have proven the loss",
     )
+    if is_down:
+        cluster.control_processes("kill", owners[5])
+        cluster.wait_until_down(owners[5])
     swap = ("node", "replace-disk", owners[5], make_swap_flag(cluster))
     result = cluster.run_command(*swap, check=False)
     assert result.returncode == EXIT_FAILURE and "pieces of lost objects" in result.stderr
-    cluster.control_processes("start", owners[0])
+    cluster.control_processes("start", owners[0], *([owners[5]] if is_down else []))
     cluster.wait_for_status(lambda status: status["lost_object_count"] == 0, "no object is lost")
     cluster.verify_full_redundancy()
     objects.verify_objects()

@@ -125,10 +125,13 @@ Status copy_slots_from_node(LongOperation& operation, NodeId id, const RollState
   DODECA_RETURN_IF_ERROR(node);
   // As in wait_for_moves, a reboot does not end a copy that has begun.
   const bool has_failed = !node->info.is_up && node->info.membership != NodeMembership::kDraining;
-  if (has_failed || has_swap_begun(*node, saved_state)) return {};
+  if (has_swap_begun(*node, saved_state)) return {};
   const std::string& name = node->info.name;
   const Result<MapPointer> first_map = operation.fetch_map();
   DODECA_RETURN_IF_ERROR(first_map);
+  // The disk of a node that is down may be intact.
+  if (has_failed)
+    return may_hold_lost_objects(**first_map, id) ? make_lost_objects_error(name) : Status();
   if (node->slot_count > 0) {
     const Result<ChangeResponse> drain =
         operation.call_leader(ChangeNodeRequest{NodeAction::kDrain, name});
