@@ -8,6 +8,7 @@
 
 **Fix.** `sample_age` reads the clock before and after the age, and repeats a sample that took over 1 ms. Swapping the two readings would be wrong: a write that is dated too early can count as overwritten by a version that preceded it.
 
-**Test.** `AgeSampleTest`. It tests the function, not the gateway, because the simulator cannot pause between two statements.
+**Test.** `AgeSampleTest`. It tests the function, not the gateway, because the simulator cannot pause between two statements. Under the debugger, the paused PUT now gets 503.
 
-**Not shown.** The window is tens of nanoseconds, so this may not explain the one undone write. `ReadDelayTracker::observe_read` has a similar pair of readings, which only matters in a second pause within one request.
+**Not shown.** The window is tens of nanoseconds, so this is unlikely to explain the one undone write, which was seen before [the rebase](rebase.md). A gateway that is paused after the first messages of its commit
+undid a conditional PUT in 3 of 507 trials before the rebase, and in none of 1,069 with it. That is the probable cause; the original scenario did not fail again. `ReadDelayTracker::observe_read` has a similar pair of readings, which only matters in a second pause within one request.

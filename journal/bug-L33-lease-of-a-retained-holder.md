@@ -29,6 +29,7 @@ Two earlier versions judged this at the time of each check, and failed when a ho
 **A swap without a spare node.** We believed that `node replace-disk` refuses the disk of such a holder. A model-made review of that claim found that the check followed the copy, which is skipped if no other node can
 take the slots. The rebuild of the lost nodes may have taken the last spare ones. The command now makes the same check in that case: it refuses a node of a group that retains a holder for lost objects.
 `test_swap_without_a_spare_node_keeps_the_pieces_of_lost_objects` failed before, where the swap exited 0. The cost is that such a swap needs `--no-copy`.
+A further review found that the command also skipped the check for a node that is down, whose disk may be intact. The test has that case now, and failed without the check.
 
 **Tried and not kept: no lease for a running owner while such a retained holder is down.** These 7 lines in the admission kept the object restorable in the simulator. They also failed 6 of 58 related scenarios,
 which assert the manual's promise that leases work again after `declare-lost`. One lost object would stop every reboot of its 12 owners, and the ways out, a deletion or `node remove`, both end the chance that the rule protects.
