@@ -54,6 +54,11 @@ TEST(ManifestTest, CountsNoDamagedPieceThatIsRepairedDuringTheAudit) {
   EXPECT_EQ(object_count_by_piece_count, (std::map<int, int>{{11, kObjectCount}}));
 }
 
+Task<> run_audit(ClusterConnection& connection, FixityCollector& collector, bool& is_finished) {
+  EXPECT_TRUE(co_await audit_cluster(connection, {.fixity = &collector}));
+  is_finished = true;
+}
+
 // The upload has a lower write id than all other objects, and the version that it replaces a
 // higher.
 TEST(ManifestTest, ListsAKeyThatALongUploadOverwritesDuringTheAudit) {
@@ -71,11 +76,7 @@ TEST(ManifestTest, ListsAKeyThatALongUploadOverwritesDuringTheAudit) {
   FixityCollector collector([&](const ObjectFixity& object) { names.insert(object.key.name); });
   Machine& machine = cluster.get_operator();
   bool is_finished = false;
-  const auto run_audit = [&]() -> Task<> {
-    EXPECT_TRUE(co_await audit_cluster(*machine.connection, {.fixity = &collector}));
-    is_finished = true;
-  };
-  machine.process->spawn(run_audit());
+  machine.process->spawn(run_audit(*machine.connection, collector, is_finished));
   // The owners finish the first page, and get the request of the second after the commit.
   cluster.simulator.run_for(1ms);
   cluster.set_paused(machine, true);
