@@ -39,6 +39,60 @@ The disk takes 500 MB/s in 58,000 requests/s: 20,000 data writes and 19,000 inod
 Reads do not wait for commits on the event loop: in windows of a steady load whose writes had a p99 of 113 and 118 ms, that of the reads was 36 and 37, against 34 to 35 beside them.
 They reach the writes' latency once a stall exceeds about 200 ms, because 5,000 writes/s then occupy all 1,024 connections of the generator.
 
+## After the changes: 8ab67993 beside release 0.3.0, three alternating pairs (seeds 511 to 513)
+
+On another idle 32-core machine. The changes are [map updates in place](map-copies.md), [the gateway's polls](aligned-sends.md#each-rule-alone), [the journal's writes](mapped-journal.md),
+[the pause after a slow commit](writeback-throttling.md), [the rebalance's floor](latency-feedback.md) and [a cheaper catch-up](catch-up-from-copies.md).
+
+| | Limit or goal | 4c48f4f | 8ab67993 |
+|---|---|---|---|
+| A typical write; a typical read, ms | 21; 0.3 | 30 to 41; 5 to 7 | 29 to 56; 3 to 7 |
+| Slowest 1% of the writes in the best window, ms | | 47; 45; 54 | 38; 41; 60 |
+| **In the worst window** | 50 | **152; 92; 111** | **152; 124; 496** |
+| Slowest 1% of the reads in the worst window | 50 | 84; 33; 49 | 69; 44; 389 |
+| The catch-up of half of the rack, s | | | 6.6; 5.9; 6.5 |
+| Of 90%, and of all of it | 3, or 4 as the goal | 16.0; 14.4; 15.1 | 7.3; 5.9; 6.5 |
+| Plan moved | 90% | 81%; 99%; 91% | 100%; 99%; 99% |
+| Busy cores: the second window; the return | | 22 to 24; 24 to 25 | 20 to 21; 24 to 25 |
+| Disk in the second window: requests/s; bytes per byte of pieces | 1.8 bytes | 40,000 to 43,000; 2.2 | 40,000 to 42,000; 2.3 to 2.4, and up to 2.6 in other quiet windows |
+| Stolen cores, at most | | 0.1; 0.3; 1.9 | 0.3; 0.4; 3.8 |
+
+The typical requests are those of the eighth window. The catch-up has no long tail: its nodes end within 0.7 s of each other. We took no thread counters in these runs. The last ones, on machine I before the
+cheaper catch-up and with some other load, had the nodes' loops running 7.4 cores and waiting 9.8 in a quiet window, and 11.3 and 48 in the return.
+
+**Every run counts, and the score is still no better than that of 0.3.0,** whose catch-up takes over twice as long, and which has an unsafe shortcut in its syncs. 092b771b had 385 to 827 ms in six earlier runs on such machines, and none counted.
+
+| At 14a0ae55, without a comparison beside them | Worst window, ms | The return's window | Catch-up: half, 90%, all, s | Requests/s served |
+|---|---|---|---|---|
+| Four gateways at 35,000/s, seed 521 | 9,699 | 6,947 | 11.5; 12.9; 14.4 | 31,613 |
+| Seed 522 | 918 | 614 | 7.8; 8.4; 9.8 | 34,977 |
+| Seed 523 | 1,737 | 1,196 | 9.0; 9.6; 10.3 | 34,983 |
+| One gateway at 16,000/s | 174 | 88 | 3.3 | 15,995 |
+| At 12,000/s | 233 | 64 | 2.8 | 11,996 |
+| **At 8,000/s** | **41** | 32 | 2.1 | 8,000 |
+
+All six count. Four gateways keep 25 cores busy in a quiet window, and fall behind in the return. Seed 521 fell behind in a slow episode of the disk, and then stayed at 27 to 28 cores without recovering, although the disk had.
+At the lower rates the disk gets as many requests as at 35,000/s, up to 58,000/s, presumably because the nodes commit more often. So a lower rate leaves it no slack for an episode.
+
+| 12 nodes, requests/s, in the same pairs | 4c48f4f | 8ab67993 |
+|---|---|---|
+| Small GET | 84,254; 74,552; 72,544 | 112,212; 104,873; 104,220 |
+| Small PUT | 21,646; 19,546; 15,822 | 19,693; 18,766; 18,509 |
+| Large GET | 781; 715; 678 | 760; 760; 723 |
+| Large PUT | 100; 77; 75 | 86; 82; 80 |
+| One client's small GET | 1,856; 1,820; 1,705 | 1,758; 1,649; 1,528 |
+| One client's small PUT | 417; 429; 368 | 386; 367; 312 |
+
+One client is slower in every pair, by 5 to 10% for GET and 7 to 15% for PUT. We did not look for the cause, and did not run 092b771b beside these.
+
+### What stands in the way of 50 ms
+
+| Obstacle | Measurement | Left to try |
+|---|---|---|
+| The catch-up takes all idle CPU time of the nodes, so each poll waits for its CPU | The return was the worst window of all three runs, or began it. In a trace of the scheduler before the cheaper catch-up, which itself slowed that run, a serving node's loop waited 2.3 ms at the 90th percentile of its wake-ups and 5.8 at the 99th, and was preempted more often than woken. A write needs the slowest of 10 such nodes, twice | Less work in the returning nodes, which has hardly changed. Or pauses that follow the CPU delay further: doubling their limits gave 8.6 and 8.8 s instead of about 7, and the disk's episodes hid its effect on the p99 |
+| The device has slow episodes | [A write then takes 2 to 5 ms](writeback-throttling.md#in-whole-cycles) at half of the usual request rate. They hit 10 of 12 shortened cycles, mostly after the preload | Fewer bytes. [Each way to write them once](mapped-journal.md#options) needed more requests, and did worse in those episodes |
+| A quiet window has only 10 ms to spare | 38 to 44 ms at best, of which 24 are two polls | A shorter grid, which costs CPU time that the return lacks |
+
 ## On separate machines
 
 **The question,** which one machine cannot answer: does the rebalance move its plan there, and does one slow machine still set the tail?
