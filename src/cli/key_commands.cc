@@ -82,9 +82,27 @@ Status describe_new_key(AdminClient& client, const Arguments& arguments, Request
   return check_identity_support(**map);
 }
 
+// A repeated import must name the expiry time of the first one. The leader dates the creation of a
+// key, so its stored lifetime differs from --expires by the clock skew and the delay of that call.
+Status keep_expiry_time(AdminClient& client, Duration lifetime, ImportKeyRequest& request) {
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  const auto entry = (*map)->access_keys.find(request.access_key);
+  if (entry == (*map)->access_keys.end()) return {};
+  const AccessKey& key = entry->second;
+  if (key.expiry_time && *key.expiry_time > client.get_runtime().get_wall_time() &&
+      std::chrono::abs(*key.expiry_time - key.creation_time - lifetime) <=
+          std::min<Duration>(lifetime / 10, 1min)) {
+    request.expiry_time = key.expiry_time;
+  }
+  return {};
+}
+
 Result<Report> run_import(AdminClient& client, const Arguments& arguments) {
   ImportKeyRequest request{arguments.get_text("access_key")};
   DODECA_RETURN_IF_ERROR(describe_new_key(client, arguments, request));
+  if (request.expiry_time)
+    DODECA_RETURN_IF_ERROR(keep_expiry_time(client, arguments.get_duration("expires"), request));
   const Result<std::string> text = read_text_file(arguments.get_path("secret-file"));
   DODECA_RETURN_IF_ERROR(text);
   request.secret_key = boost::trim_copy(std::string(remove_byte_order_mark(*text)));

@@ -77,7 +77,19 @@ Result<Report> run_activate(AdminClient& client, const Arguments& arguments) {
 }
 
 Result<Report> run_upgrade(AdminClient& client, const Arguments& /*arguments*/) {
-  const Result<ChangeResponse> response = client.call_leader(RaiseFeatureVersionRequest{});
+  Result<ChangeResponse> response = client.call_leader(RaiseFeatureVersionRequest{});
+  if (response && !response->refusal) {
+    // The leader raises the version only to the latest one of its own release.
+    const Result<MapPointer> map = client.fetch_map();
+    DODECA_RETURN_IF_ERROR(map);
+    if ((*map)->header.feature_version < kLatestFeatureVersion) {
+      response->refusal = {
+          "OUTDATED_PROCESSES",
+          fmt::format("the leader runs an older release, which ends at feature_version={}; start "
+                      "every monitor with release {}",
+                      (*map)->header.feature_version, get_release_version())};
+    }
+  }
   if (!has_error_code(response, ErrorCode::kUnavailable)) return make_change_report(response);
   return make_error(ErrorCode::kUnavailable, "{}\nCheck that every monitor runs release {}.",
                     response.error().message, get_release_version());

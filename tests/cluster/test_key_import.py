@@ -2,11 +2,9 @@
 
 import time
 
-from support.known_bugs import check_known_bug, expect_known_bug
 from support.observed_cluster import ClusterFactory
 
 
-@expect_known_bug("O102")
 def test_import_with_an_expiry_can_be_repeated(start_cluster: ClusterFactory) -> None:
     cluster = start_cluster("--monitors=1", "--groups=4")
     path = cluster.directory / "player.secret"
@@ -14,5 +12,8 @@ def test_import_with_an_expiry_can_be_repeated(start_cluster: ClusterFactory) ->
     arguments = ("key", "import", "AKIAPLAYER", f"--secret-file={path}", "--expires=90d")
     cluster.run_command(*arguments)
     time.sleep(1.1)  # The second expiry time differs, also in whole seconds.
-    result = cluster.run_command(*arguments, check=False)
-    check_known_bug(result.returncode == 0, result.stderr)
+    keys = cluster.query_json("key", "list")
+    cluster.run_command(*arguments)
+    assert cluster.query_json("key", "list") == keys
+    result = cluster.run_command(*arguments[:-1], "--expires=89d", check=False)
+    assert "another secret or scope, user or expiry time" in result.stderr

@@ -4,6 +4,7 @@ import base64
 import hashlib
 import json
 import random
+import time
 import zlib
 from pathlib import Path
 from typing import Any
@@ -191,6 +192,16 @@ def test_reencoding_changes_nothing_for_clients(
     cluster.run_command("audit", f"--manifest={manifest}")
     line = json.loads(manifest.read_text())
     assert (line["size_bytes"], line["verified_piece_count"]) == (len(CONTENT), 12)
+
+
+def test_raised_rate_reaches_a_waiting_reencoding(cluster: ObservedCluster) -> None:
+    upload_in_parts(cluster.create_objects().client, "video")
+    cluster.run_command("config", "set", "reencode_bytes_per_second", "1B/s")
+    cluster.run_command("config", "set", "reencode_delay", "1s")
+    time.sleep(5)  # Nothing shows that the node has begun to wait.
+    assert locate_object(cluster, "video")["tails"] == []
+    cluster.run_command("config", "set", "reencode_bytes_per_second", "1GiB/s")
+    wait_until(lambda: len(locate_object(cluster, "video")["tails"]), "it is re-encoded", 120)
 
 
 def test_reports_name_the_copy_whose_tail_is_lost(

@@ -76,6 +76,8 @@ def test_upgrade_under_load_with_one_downgrade(
 ) -> None:
     cluster = old_cluster
     with record_load(cluster) as load:
+        select_binary(DODECA_PATH)
+        expect_refused_upgrade(cluster, old_version, "the leader runs an older release")
         for path in (DODECA_PATH, RELEASE_PATHS[old_version], DODECA_PATH):
             select_binary(path)
             for gateway_index in (1, 0):

@@ -79,6 +79,20 @@ Task<> Reencoder::advance_cursor(ShardId shard, Cursor& cursor) {
   }
 }
 
+Task<> Reencoder::follow_rate_setting() {
+  while (true) {
+    limiter_.set_rate(parse_settings(connection_.get_map()->header).reencode_bytes_per_second);
+    const Epoch next_epoch = connection_.get_map()->epoch + 1;
+    co_await connection_.get_map_history().wait_for_epoch(next_epoch, TimePoint::max());
+  }
+}
+
+Task<> Reencoder::pace_bytes(std::uint64_t byte_count) {
+  TaskScope scope;
+  scope.spawn(follow_rate_setting());
+  co_await limiter_.acquire_bytes(byte_count);
+}
+
 Task<bool> Reencoder::process_write(ShardId shard, WriteId id) {
   const auto write = co_await store_.fetch_write(shard, id);
   if (!write || !*write) co_return write.has_value();
@@ -86,10 +100,7 @@ Task<bool> Reencoder::process_write(ShardId shard, WriteId id) {
   if (!record.version || !is_reencodable(*connection_.get_map(), record) || has_long_runs(record)) {
     co_return true;
   }
-  const ReencodingOptions options{.pace_bytes = [this](std::uint64_t size) {
-    limiter_.set_rate(parse_settings(connection_.get_map()->header).reencode_bytes_per_second);
-    return limiter_.acquire_bytes(size);
-  }};
+  const ReencodingOptions options{.pace_bytes = std::bind_front(&Reencoder::pace_bytes, this)};
   Result<Version> version = check_space(record).map([] { return Version(); });
   if (version) version = co_await reencode_object(connection_, record, options);
   const std::string name = describe_key(*connection_.get_map(), record.key);

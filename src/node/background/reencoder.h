@@ -21,6 +21,8 @@ class Reencoder {
 
   Task<> run_passes();
   Task<> advance_cursor(ShardId shard, Cursor& cursor);
+  Task<> follow_rate_setting();
+  Task<> pace_bytes(std::uint64_t byte_count);
   // Returns whether the write needs no further attempt.
   Task<bool> process_write(ShardId shard, WriteId id);
   bool is_cluster_ready(GroupId group) const;
