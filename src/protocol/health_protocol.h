@@ -14,6 +14,7 @@ struct CertificateValidity {
   WallTime start_time;
   WallTime expiry_time;
   bool serves_clients = false;  // Otherwise it serves the monitoring endpoint.
+  std::string reload_error;     // Why the present files are not in use.
 };
 
 // What can make a node or a monitor slow, in its disk, its CPU or its link.

@@ -4,11 +4,13 @@ import contextlib
 import ssl
 import subprocess
 import time
+from pathlib import Path
+
+import pytest
 
 from harness.cluster import wait_until
-from support.known_bugs import check_known_bug, expect_known_bug
+from support.monitoring import MonitoringClient
 from support.observed_cluster import ClusterFactory
-from support.restarts import restart_processes
 from support.s3_client import create_connection
 
 NEW_KEY = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout"
@@ -23,8 +25,16 @@ CHAIN_SCRIPT = f"""
 """
 
 
-@expect_known_bug("O104", is_deterministic=False)
-def test_chain_with_an_expired_cross_signature_is_loaded(start_cluster: ClusterFactory) -> None:
+@pytest.mark.parametrize("is_root_trusted", [True, False])
+def test_chain_with_an_expired_cross_signature_is_loaded_or_reported(
+    start_cluster: ClusterFactory,
+    scratch_directory: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    is_root_trusted: bool,
+) -> None:
+    """Without the root, a machine cannot tell its cross-signature from an expired intermediate."""
+    trust_store_path = scratch_directory / "roots.crt"
+    monkeypatch.setenv("SSL_CERT_FILE", str(trust_store_path))
     cluster = start_cluster("--monitors=1", "--groups=4", "--https")
     directory = cluster.directory
     command = ["openssl", "x509", "-in", "gateway.crt", "-noout", "-ext", "subjectAltName"]
@@ -32,6 +42,8 @@ def test_chain_with_an_expired_cross_signature_is_loaded(start_cluster: ClusterF
     (directory / "leaf.conf").write_text(f"subjectAltName={names.replace(' Address', '')}\n")
     subprocess.run(["sh", "-ec", CHAIN_SCRIPT], cwd=directory, check=True)
     time.sleep(1.1)
+    if is_root_trusted:
+        trust_store_path.write_bytes((directory / "root.crt").read_bytes())
     description = {**cluster.read_description(), "certificate": directory / "root.crt"}
 
     def is_chain_accepted() -> bool:
@@ -43,11 +55,17 @@ def test_chain_with_an_expired_cross_signature_is_loaded(start_cluster: ClusterF
         return True
 
     (directory / "chain.crt").replace(directory / "gateway.crt")
-    wait_until(
-        lambda: is_chain_accepted() or "certificate stays in use" in cluster.read_log("gw1"),
-        "the gateway has loaded or refused the chain",
-    )
-    is_loaded = is_chain_accepted()
-    restart_processes(cluster, "gw1")
-    assert is_chain_accepted(), "the client refuses the chain"
-    check_known_bug(is_loaded, "the running gateway has refused a chain that clients accept")
+    if is_root_trusted:
+        wait_until(is_chain_accepted, "the gateway has loaded the chain")
+        metrics_client = MonitoringClient(cluster)
+        name = "dodeca_cluster_certificate_remaining_seconds"
+        wait_until(
+            lambda: 89 < metrics_client.fetch_metrics("mon1")[name] / 86400 < 90,
+            "the status has the expiry time of the gateway's own certificate",
+        )
+    else:
+        cluster.wait_for_status(
+            lambda status: "not reloaded: tls_certificate=" in str(status["health_checks"]),
+            "the status names the refusal",
+        )
+        assert not is_chain_accepted()

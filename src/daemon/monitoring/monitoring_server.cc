@@ -118,7 +118,8 @@ CertificateSource make_certificate_source(Runtime& runtime, const MonitoringOpti
          {std::pair(monitoring, false), {client, true}}) {
       if (!certificate) continue;
       const auto [start_time, expiry_time] = certificate->get_validity(runtime.get_time());
-      validities.push_back({start_time, expiry_time, serves_clients});
+      validities.push_back(
+          {start_time, expiry_time, serves_clients, certificate->get_reload_error()});
     }
     return validities;
   };

@@ -48,7 +48,12 @@ void check_clocks(const Reports& reports, Duration median_offset, HealthChecks& 
 void check_certificates(const Reports& reports, WallTime now, HealthChecks& checks) {
   std::map<HealthCode, std::vector<std::string>> descriptions;
   for (const ReportHealthRequest* report : reports) {
-    for (const auto& [start_time, expiry_time, serves_clients] : report->certificates) {
+    for (const auto& [start_time, expiry_time, serves_clients, reload_error] :
+         report->certificates) {
+      if (!reload_error.empty()) {
+        descriptions[HealthCode::kCertificateExpiring].push_back(
+            fmt::format("{} (not reloaded: {})", report->process, reload_error));
+      }
       const bool is_valid = now >= start_time && now < expiry_time;
       const Duration notice = std::min(kCertificateNotice, (expiry_time - start_time) / 6);
       if (is_valid && expiry_time - notice > now) continue;

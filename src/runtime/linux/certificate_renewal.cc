@@ -40,20 +40,39 @@ bool is_self_issued(X509* certificate) {
   return find_issuer(certificate, {certificate}) != nullptr;
 }
 
-bool is_publicly_trusted(SSL_CTX& context) {
+// Returns the certificates that lead to a root of this machine, without that root, or nothing.
+Chain find_trusted_path(SSL_CTX& context, unsigned long verification_flags) {
   const std::unique_ptr<X509_STORE, decltype(&X509_STORE_free)> store(X509_STORE_new(),
                                                                       X509_STORE_free);
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verifier(
       X509_STORE_CTX_new(), X509_STORE_CTX_free);
   STACK_OF(X509)* others = nullptr;
   SSL_CTX_get0_chain_certs(&context, static_cast<void*>(&others));
-  return store && verifier && X509_STORE_set_default_paths(store.get()) == 1 &&
-         X509_STORE_CTX_init(verifier.get(), store.get(), SSL_CTX_get0_certificate(&context),
-                             others) == 1 &&
-         X509_verify_cert(verifier.get()) == 1;
+  if (!store || !verifier || X509_STORE_set_default_paths(store.get()) != 1 ||
+      X509_STORE_set_flags(store.get(), verification_flags) != 1 ||
+      X509_STORE_CTX_init(verifier.get(), store.get(), SSL_CTX_get0_certificate(&context),
+                          others) != 1 ||
+      X509_verify_cert(verifier.get()) != 1) {
+    return {};
+  }
+  // A trusted certificate of the server itself is a path of one.
+  Chain path = {SSL_CTX_get0_certificate(&context)};
+  for (int index = 1; index < X509_STORE_CTX_get_num_untrusted(verifier.get()); ++index)
+    path.push_back(sk_X509_value(X509_STORE_CTX_get0_chain(verifier.get()), index));
+  return path;
 }
 
+bool is_publicly_trusted(SSL_CTX& context) { return !find_trusted_path(context, 0).empty(); }
+
 }  // namespace
+
+Chain list_required_certificates(SSL_CTX& context) {
+  Chain chain = list_certificates(context);
+  if (chain.size() == 1) return chain;
+  Chain path = find_trusted_path(context, X509_V_FLAG_NO_CHECK_TIME);
+  ERR_clear_error();
+  return path.empty() ? chain : path;
+}
 
 Status check_renewal(SSL_CTX& previous, SSL_CTX& next, std::span<const std::string> domains) {
   for (const std::string& domain : domains) {

@@ -57,23 +57,16 @@ Result<ServerCertificate::Context> create_context(const std::filesystem::path& c
 
 std::pair<WallTime, WallTime> compute_validity(const ServerCertificate::Context& context) {
   std::pair validity(WallTime(), WallTime::max());
-  const auto add_certificate = [&](const X509* certificate) {
+  for (const X509* certificate : list_required_certificates(*context)) {
     validity.first = std::max(validity.first, convert_time(X509_get0_notBefore(certificate)));
     validity.second = std::min(validity.second, convert_time(X509_get0_notAfter(certificate)));
-  };
-  add_certificate(SSL_CTX_get0_certificate(context.get()));
-  STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context.get(), static_cast<void*>(&chain));
-  for (int index = 0; index < sk_X509_num(chain); ++index) {
-    add_certificate(sk_X509_value(chain, index));
   }
   return validity;
 }
 
-bool is_valid_now(const ServerCertificate::Context& context) {
-  const auto [start_time, expiry_time] = compute_validity(context);
+bool is_valid_now(std::pair<WallTime, WallTime> validity) {
   const WallTime now = std::chrono::system_clock::now();
-  return start_time <= now && now < expiry_time;
+  return validity.first <= now && now < validity.second;
 }
 
 }  // namespace
@@ -106,7 +99,14 @@ ServerCertificate::Context ServerCertificate::get_context(TimePoint now) {
 }
 
 std::pair<WallTime, WallTime> ServerCertificate::get_validity(TimePoint now) {
-  return compute_validity(get_context(now));
+  get_context(now);
+  const std::lock_guard lock(mutex_);
+  return validity_;
+}
+
+std::string ServerCertificate::get_reload_error() {
+  const std::lock_guard lock(mutex_);
+  return last_error_;
 }
 
 Status ServerCertificate::reload_if_changed() {
@@ -114,15 +114,16 @@ Status ServerCertificate::reload_if_changed() {
   if (versions == file_versions_) return {};
   Result<Context> context = create_context(chain_path_, key_path_, min_version_);
   DODECA_RETURN_IF_ERROR(context);
-  if (context_ && is_valid_now(context_) && !is_valid_now(*context)) {
+  const std::pair<WallTime, WallTime> validity = compute_validity(*context);
+  if (is_valid_now(validity_) && !is_valid_now(validity)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "tls_certificate={} has a certificate that has expired or is not valid yet",
+                      "tls_certificate={} has a certificate that has expired or is not valid yet; "
+                      "remove it if it is a cross-signature",
                       chain_path_.native());
   }
   // A certificate that has expired serves no client, so any other is at least as good.
-  if (const Status status = context_ && is_valid_now(context_)
-                                ? check_renewal(*context_, **context, domains_)
-                                : Status();
+  if (const Status status =
+          is_valid_now(validity_) ? check_renewal(*context_, **context, domains_) : Status();
       !status) {
     return make_error(ErrorCode::kInvalidArgument,
                       "tls_certificate={} {}; to use it anyway, restart the process",
@@ -130,6 +131,7 @@ Status ServerCertificate::reload_if_changed() {
   }
   context_ = std::move(*context);
   file_versions_ = versions;
+  validity_ = validity;
   log_info("loaded tls_certificate={}", chain_path_.native());
   return {};
 }

@@ -28,8 +28,10 @@ class ServerCertificate {
   // Returns the context for a new connection. At most once per second, it first reloads the files
   // if they have changed. While they are invalid, the previous certificate stays in use.
   Context get_context(TimePoint now);
-  // Returns the start and the end of the period in which the whole chain of get_context is valid.
+  // Returns the start and the end of the period in which clients accept the chain of get_context.
   std::pair<WallTime, WallTime> get_validity(TimePoint now);
+  // Returns why the last check kept the previous certificate, or the empty string.
+  std::string get_reload_error();
 
  private:
   Status reload_if_changed();
@@ -40,7 +42,8 @@ class ServerCertificate {
   std::vector<std::string> domains_;
   std::mutex mutex_;
   Context context_;
-  std::string file_versions_;  // Of `context_`.
+  std::string file_versions_;               // Of `context_`.
+  std::pair<WallTime, WallTime> validity_;  // Of `context_`.
   std::string last_error_;
   TimePoint next_check_time_ = TimePoint::min();
 };
