@@ -64,7 +64,8 @@ Result<RecoveryOptions> make_recovery_options(LinuxRuntime& runtime, const Argum
                                       .address = arguments.get_address("listen")},
                           .monitor_addresses = cluster->connection.monitor_addresses,
                           .may_discard_access_keys = arguments.is_specified("discard-access-keys"),
-                          .trusts_disks = arguments.is_specified("trust-disks")};
+                          .trusts_disks = arguments.is_specified("trust-disks"),
+                          .origin = {get_operator_name(), arguments.get_text("reason")}};
   for (const std::string& address : arguments.get_list("node-address")) {
     options.node_addresses.push_back(*parse_address(address));
   }
@@ -144,7 +145,8 @@ Commands make_recovery_commands() {
          "Recover even if a lost cluster secret makes them unreadable"},
         {"trust-disks", ValueType::kFlag,
          "Accept 8 owners per group instead of 10. Old copies of disks can then lose writes"},
-        make_peer_address_parameter("node-address", "A running node", Occurrence::kRepeated)},
+        make_peer_address_parameter("node-address", "A running node", Occurrence::kRepeated),
+        make_reason_parameter()},
        run_recover},
   };
 }

@@ -4,6 +4,7 @@
 #include "command/long_operation.h"
 #include "http/dates.h"
 #include "object/versioning/bucket_restore.h"
+#include "protocol/bucket_protocol.h"
 
 namespace dodeca {
 namespace {
@@ -101,6 +102,11 @@ Result<Report> run_restore(AdminClient& client, const Arguments& arguments) {
   if (options.time > truncate_to_seconds(connection.get_clock().get_time()))
     return make_error(ErrorCode::kInvalidArgument, "--to={} is in the future",
                       format_xml_date(options.time));
+  if (!options.is_dry_run && (*map)->header.feature_version >= kFeatureVersion5) {
+    DODECA_RETURN_IF_ERROR(client.call_leader(
+        RecordRestoreRequest{name, fmt::format("to {}, prefix {:?}", format_xml_date(options.time),
+                                               arguments.get_text("prefix"))}));
+  }
 
   LongOperation operation(client, arguments);
   operation.begin_wait();
@@ -135,7 +141,8 @@ Commands make_restore_commands() {
         .occurrence = Occurrence::kRequired,
         .validate = validate_time},
        {"prefix", ValueType::kText, "Restore only the keys that begin with this"},
-       {"dry-run", ValueType::kFlag, "Show what would change"}},
+       {"dry-run", ValueType::kFlag, "Show what would change"},
+       make_reason_parameter()},
       run_restore)};
 }
 

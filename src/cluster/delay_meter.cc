@@ -5,9 +5,6 @@
 namespace dodeca {
 namespace {
 
-// The timer is late by what remains of a pause when it expires.
-constexpr Duration kTimerInterval = 100ms;
-constexpr Duration kSampleDuration = 2s;
 // An idle disk has no syncs that could show its recovery.
 constexpr Duration kSampleRetention = 30s;
 

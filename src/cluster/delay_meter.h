@@ -15,6 +15,12 @@ class DelayMeter {
  public:
   using SyncSource = std::function<const LatencyHistogram&()>;
 
+  // The timer is late by what remains of a pause when it expires.
+  static constexpr Duration kTimerInterval = 100ms;
+  static constexpr Duration kSampleDuration = 2s;
+  // A delay that ended this long ago shows in no median of frequent samples.
+  static constexpr Duration kMeasurementDuration = 3 * kSampleDuration;
+
   // Starts in the background. `get_sync_latencies` returns those since the start of the process.
   DelayMeter(Runtime& runtime, SyncSource get_sync_latencies);
 

@@ -8,15 +8,15 @@
 #include "config/cluster_file.h"
 
 namespace dodeca {
-namespace {
 
-// Returns "USER@HOST". Under sudo, the user is the one who ran it.
 std::string get_operator_name() {
   const char* sudo_user = std::getenv("SUDO_USER");
   const passwd* account = getpwuid(geteuid());
   const std::string user = account != nullptr ? account->pw_name : std::to_string(geteuid());
   return fmt::format("{}@{}", sudo_user != nullptr ? sudo_user : user, get_host_name());
 }
+
+namespace {
 
 Result<Report> connect_and_run(const AdminHandler& handler, const Arguments& arguments) {
   const std::filesystem::path config_path = get_admin_file_path(arguments);

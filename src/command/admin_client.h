@@ -53,6 +53,8 @@ class AdminClient {
 std::filesystem::path get_admin_file_path(const Arguments& arguments);
 
 std::string get_host_name();
+// Returns "USER@HOST". Under sudo, the user is the one who ran it.
+std::string get_operator_name();
 
 using AdminHandler = std::function<Result<Report>(AdminClient&, const Arguments&)>;
 

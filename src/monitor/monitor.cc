@@ -26,7 +26,9 @@
 namespace dodeca {
 namespace {
 
-constexpr Duration kOverviewTimeout = 3s;
+// The dashboard's script waits for 5 s.
+constexpr Duration kOverviewTimeout = 4s;
+constexpr Duration kOverviewPollInterval = 20ms;
 constexpr Duration kMaxForwardingTimeout = 24h;
 // A restart replays this many entries at most, each of which can copy the map.
 constexpr std::uint64_t kEntriesPerSnapshot = 256;
@@ -61,8 +63,10 @@ Task<Status> wait_for_history_evidence(HistoryVerifier& verifier, const Request&
 class MonitorServer {
  public:
   MonitorServer(Runtime& runtime, MonitorStateMachine& state_machine, RaftNode& raft,
-                RpcServer& server, RpcClient& client, const MonitorOptions& options)
+                RpcServer& server, RpcClient& client, const MonitorOptions& options,
+                const DelayMeter& delay_meter)
       : options_(options),
+        delay_meter_(delay_meter),
         server_(server),
         client_(client),
         map_history_(state_machine.get_map_history()),
@@ -128,7 +132,7 @@ class MonitorServer {
       return leader_.handle_traffic_report(request);
     });
     server_.register_handler<ReportHealthRequest>(scope_, [this](ReportHealthRequest request) {
-      return leader_.handle_health_report(std::move(request));
+      return leader_.handle_health_report(std::move(request), delay_meter_.get_delays());
     });
     server_.register_handler<ReportReachabilityRequest>(
         scope_, std::bind_front(&Leader::handle_reachability_report, &leader_));
@@ -147,8 +151,8 @@ class MonitorServer {
                              ImportKeyRequest, ListKeysRequest, RevokeKeyRequest,
                              GetSettingsRequest, SetSettingRequest, SetBucketCorsRequest>(
         catalog_service_);
-    register_leader_handlers<GetLeaderTimeRequest, ChangeBucketRequest, ChangeIdentityRequest>(
-        catalog_service_);
+    register_leader_handlers<GetLeaderTimeRequest, ChangeBucketRequest, ChangeIdentityRequest,
+                             RecordRestoreRequest>(catalog_service_);
     register_leader_handlers<GetBucketUsageRequest>(usage_service_);
     register_leader_handlers<RaiseFeatureVersionRequest>(upgrade_service_);
   }
@@ -188,6 +192,7 @@ class MonitorServer {
     DODECA_CO_RETURN_IF_ERROR(co_await leader_.confirm_leadership());
     std::optional<UsageReport> usage = co_await usage_service_.find_recent_report();
     ClusterOverview overview = co_await make_cluster_overview(context_, leader_);
+    if (usage) overview.exhausted_quotas = usage_service_.list_exhausted_quotas(*usage);
     overview.usage = std::move(usage);
     co_return overview;
   }
@@ -231,6 +236,7 @@ class MonitorServer {
   }
 
   const MonitorOptions& options_;
+  const DelayMeter& delay_meter_;
   RpcServer& server_;
   RpcClient& client_;
   MapHistory& map_history_;
@@ -272,10 +278,11 @@ class MonitorProcess final : public Monitor {
                                  {options_.id, options_.initial_members, kEntriesPerSnapshot});
     DODECA_CO_RETURN_IF_ERROR(raft);
     raft_ = std::move(*raft);
-    server_.emplace(runtime_, state_machine_, *raft_, *rpc_server_, rpc_client_, options_);
+    delay_meter_.emplace(runtime_, std::bind_front(&RaftNode::get_write_latency, raft_.get()));
+    server_.emplace(runtime_, state_machine_, *raft_, *rpc_server_, rpc_client_, options_,
+                    *delay_meter_);
     comparison_.emplace(runtime_, *rpc_server_, rpc_client_, *raft_, state_machine_.get_state(),
                         options_.id);
-    delay_meter_.emplace(runtime_, std::bind_front(&RaftNode::get_write_latency, raft_.get()));
     scope_.spawn(measure_quorum_round_trips(runtime_, rpc_client_, state_machine_.get_state().map,
                                             *delay_meter_));
     scope_.spawn(send_health_reports(runtime_, "", options_.get_certificates,
@@ -296,9 +303,9 @@ class MonitorProcess final : public Monitor {
 
   Task<Status> stop() override {
     scope_.cancel_all();
-    delay_meter_.reset();
     comparison_.reset();
     server_.reset();
+    delay_meter_.reset();
     raft_.reset();
     feature_upgrade_.reset();
     rpc_server_.reset();
@@ -324,9 +331,22 @@ class MonitorProcess final : public Monitor {
   }
 
   Task<Result<ClusterOverview>> fetch_overview() override {
-    const std::optional<Address> leader = server_->find_leader();
-    if (!leader) co_return make_error(ErrorCode::kNoMajority, "no election has succeeded");
-    co_return co_await rpc_client_.call(*leader, GetOverviewRequest{}, kOverviewTimeout);
+    // It outlasts an election, and does not wait for a leader that has been replaced.
+    const TimePoint deadline = runtime_.get_time() + kOverviewTimeout;
+    Result<ClusterOverview> overview =
+        make_error(ErrorCode::kNoMajority, "no election has succeeded");
+    while (!overview && runtime_.get_time() < deadline) {
+      const std::optional<Address> leader = server_->find_leader();
+      if (leader) {
+        const auto call =
+            rpc_client_.call(*leader, GetOverviewRequest{}, deadline - runtime_.get_time());
+        while (!call.is_ready() && server_->find_leader() == leader)
+          co_await runtime_.sleep_for(kOverviewPollInterval);
+        if (call.is_ready()) overview = co_await call;
+      }
+      if (!overview) co_await runtime_.sleep_for(kOverviewPollInterval);
+    }
+    co_return overview;
   }
 
  private:
@@ -359,9 +379,9 @@ class MonitorProcess final : public Monitor {
   std::unique_ptr<RpcServer> rpc_server_;
   std::optional<MonitorFeatureUpgrade> feature_upgrade_;
   std::unique_ptr<RaftNode> raft_;
+  std::optional<DelayMeter> delay_meter_;
   std::optional<MonitorServer> server_;
   std::optional<StateComparison> comparison_;
-  std::optional<DelayMeter> delay_meter_;
   std::uint64_t free_bytes_ = 0;
   std::optional<Error> failure_;
   Notifier failed_;

@@ -76,6 +76,7 @@ struct NodeStatus {
   std::string version;                  // Empty if the leader has no heartbeat.
   std::uint64_t reclaimable_bytes = 0;  // A part of used_bytes.
   bool awaits_admission = false;  // It runs, but is down until enough other nodes have started.
+  bool is_unreachable = false;    // It is named in NODE_UNREACHABLE.
 };
 
 struct MonitorStatus {

@@ -61,6 +61,16 @@ struct ChangeBucketRequest {
   std::optional<LeaderArrival> arrival;  // Without it, the change follows all others.
 };
 
+// From kFeatureVersion5. Adds the event BUCKET_RESTORE_STARTED.
+struct RecordRestoreRequest {
+  static constexpr MethodId kMethod = MethodId::kRecordRestore;
+  using Response = EpochResponse;
+
+  std::string bucket_name;
+  std::string detail;
+  ChangeOrigin origin;
+};
+
 // Returns the name of the bucket that `change` is for, or an empty one if `map` lacks its id.
 std::string find_changed_name(const ChangeBucketRequest::Change& change, const ClusterMap& map);
 

@@ -108,6 +108,7 @@ enum class MethodId : std::uint16_t {
   // Versioning and object lock, from kFeatureVersion4.
   kGetWallTime = 231,
   kListStagedExpiries = 232,  // From kFeatureVersion5.
+  kRecordRestore = 239,       // From kFeatureVersion5.
 
   // Users and usage, from kFeatureVersion4.
   kChangeIdentity = 240,

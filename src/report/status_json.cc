@@ -55,6 +55,7 @@ Json convert_node(const NodeStatus& node) {
           {"in", node.is_in},
           {"leased", node.is_leased},
           {"catching_up", node.is_catching_up},
+          {"unreachable", node.is_unreachable},
           {"awaits_admission", node.awaits_admission},
           {"used_bytes", node.used_bytes},
           {"live_bytes", node.used_bytes - node.reclaimable_bytes},

@@ -111,6 +111,7 @@ std::string format_node_state(const NodeStatus& node) {
   std::string state(get_node_state_name(node.state));
   if (node.state == NodeState::kMaintenance && !node.is_up) state += ", down";
   if (node.state == NodeState::kMaintenance && node.is_catching_up) state += ", catching-up";
+  if (node.is_unreachable) state += ", unreachable";
   if (node.awaits_admission) state += ", waiting for other nodes";
   return state;
 }

@@ -46,7 +46,10 @@ def test_restore_undoes_a_mistaken_sync(shared_cluster: ObservedCluster) -> None
 
     assert count_outcomes("--dry-run") == [1, 2, 2]
     assert read_objects(client, bucket) == damaged
-    assert count_outcomes() == [1, 2, 2]
+    assert count_outcomes("--reason=mistaken sync") == [1, 2, 2]
+    events = shared_cluster.run_command("events").stdout.splitlines()
+    (event,) = (line for line in events if "BUCKET_RESTORE_STARTED" in line and bucket in line)
+    assert 'prefix "a/"' in event and "mistaken sync" in event
     assert read_objects(client, bucket) == expected
     assert count_outcomes() == [5, 0, 0]
     assert len(set(list_versions(client, bucket)) - set(versions)) == 2

@@ -5,6 +5,7 @@ import re
 import socket
 import ssl
 import subprocess
+import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -155,6 +156,23 @@ def test_gateway_without_majority_is_ready_but_not_writable(start_cluster: Clust
     assert client.check_health("gw1") == 200
     wait_until(lambda: client.check_health("mon1") == 503, "mon1 is not ready")
     assert "reaches no leader" in client.fetch_text("mon1", "/")
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_dashboard_shows_no_lost_majority_during_an_election(
+    start_cluster: ClusterFactory, fault: str
+) -> None:
+    cluster = start_cluster(*SMALL_CLUSTER_FLAGS)
+    cluster.wait_until_healthy()
+    client = MonitoringClient(cluster)
+    leader = cluster.get_leader()
+    url = client.get_url("mon2" if leader == "mon1" else "mon1", "/")
+    cluster.control_processes(fault, leader)
+    start_time = time.monotonic()
+    page = fetch_url(url, client.token).body.decode()
+    # On a starved machine, an election can outlast the monitor's wait.
+    assert "reaches no leader" not in page or time.monotonic() - start_time >= 4
+    cluster.control_processes("kill")
 
 
 def is_listening(url: str) -> bool:

@@ -85,7 +85,10 @@ def test_recovery_from_a_backup_that_predates_a_bucket_and_a_rebalance(
     os.truncate(damaged_backup, 65 << 20)
     assert "larger than" not in operator.run_recovery(f"--backup={damaged_backup}").stderr
 
-    operator.recover_monitors(f"--backup={backup}")
+    operator.recover_monitors(f"--backup={backup}", "--reason=fire")
+    events = cluster.run_command("events").stdout.splitlines()
+    (event,) = (line for line in events if "MONITORS_RECOVERED" in line)
+    assert "are missing" in event and "fire" in event
     assert [node["slot_count"] for node in cluster.get_status()["nodes"]] == slot_counts
     objects.verify_objects()
     objects.change_objects("recovered")

@@ -60,11 +60,15 @@ def test_usage_follows_every_kind_of_write_and_the_loss_of_owners(
     wait_for_usage(cluster, "user", "news", 44, size)
     monitoring = MonitoringClient(cluster)
     assert fetch_url(monitoring.get_url("mon1", "/usage")).status == 401
-    wait_until(lambda: "Largest buckets" in monitoring.fetch_text("mon1", "/"), "the page has it")
+    wait_until(lambda: "Largest users" in monitoring.fetch_text("mon1", "/"), "the page has it")
+    assert "at its quota" not in monitoring.fetch_text("mon1", "/")
     metrics = monitoring.fetch_metrics(cluster.get_leader(), "/usage")
     assert metrics[f'dodeca_bucket_size_bytes{{bucket="{BUCKET}"}}'] == size
     assert metrics[f'dodeca_bucket_max_objects{{bucket="{BUCKET}"}}'] == 1000
     assert metrics['dodeca_user_objects{user="news"}'] == 44
+    cluster.run_command("bucket", "set", BUCKET, "--max-objects=44")
+    mark = f"{BUCKET} <b class=critical>at its quota"
+    wait_until(lambda: mark in monitoring.fetch_text("mon1", "/"), "the page marks the bucket")
 
     cluster.control_processes("kill", "r11n01", "r12n01")
     client.delete_object(Bucket=BUCKET, Key="copy")

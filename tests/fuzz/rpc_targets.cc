@@ -288,7 +288,7 @@ Inputs make_monitor_seeds() {
                        .copied_shards = {{}},
                        .verified_shards = {{}}},
       CreateBucketRequest{"name", 5}, DeleteBucketRequest{BucketId{1}}, SetBucketCorsRequest{},
-      GetLeaderTimeRequest{}, GetBucketUsageRequest{"name"},
+      GetLeaderTimeRequest{}, GetBucketUsageRequest{"name"}, RecordRestoreRequest{"name"},
       ChangeIdentityRequest{{"user/a", 1, 0, Identity(), {"name"}}},
       ChangeBucketRequest{
           SetBucketConfiguration{{"name", BucketId{5}, "section", Buffer("document")}},

@@ -26,7 +26,12 @@ std::string format_countdown(WallTime time, WallTime now) {
 
 bool is_abnormal(const NodeStatus& node) {
   if (node.state == NodeState::kMaintenance) return !node.is_up || node.is_catching_up;
-  return node.state != NodeState::kUp;
+  return node.state != NodeState::kUp || node.is_unreachable;
+}
+
+// Clients have no more use of an unreachable node than of one that is down.
+NodeState get_displayed_state(const NodeStatus& node) {
+  return node.is_unreachable ? NodeState::kDown : node.state;
 }
 
 class DashboardWriter {
@@ -48,13 +53,17 @@ class DashboardWriter {
     write_leases();
     write_abnormal_nodes();
     html_.add_markup("</div>");
+    html_.add_markup("<div class=row>");
     if (overview_.usage) {
-      html_.add_markup("<div class=row>");
-      write_usage("buckets", "Largest buckets", "Bucket", overview_.usage->buckets,
-                  "dodeca bucket list");
-      write_usage("users", "Largest users", "User", overview_.usage->users, "dodeca user list");
-      html_.add_markup("</div>");
+      write_usage("bucket", "Bucket", overview_.usage->buckets);
+      write_usage("user", "User", overview_.usage->users);
+    } else {
+      begin_section("buckets", "Largest buckets");
+      html_.add_markup(
+          "<p class=warning>The usage is unknown. For the cause, run: <code>dodeca bucket "
+          "list</code></p></section>");
     }
+    html_.add_markup("</div>");
     write_events();
   }
 
@@ -225,8 +234,10 @@ class DashboardWriter {
       const NodeState state{index};
       // As in the CLI, a leased node also counts as down or as catching up.
       const auto count = std::ranges::count_if(status_.nodes, [&](const NodeStatus& node) {
-        if (state == NodeState::kDown) return !node.is_up && node.state != NodeState::kOut;
-        return state == NodeState::kCatchingUp ? node.is_catching_up : node.state == state;
+        if (state == NodeState::kDown)
+          return node.is_unreachable || (!node.is_up && node.state != NodeState::kOut);
+        return state == NodeState::kCatchingUp ? node.is_catching_up
+                                               : get_displayed_state(node) == state;
       });
       html_.add_markup("<span class=legend><i class={0}>{1}</i>{2} {0}</span>",
                        get_node_state_name(state), kStateLetters[index], count);
@@ -256,22 +267,22 @@ class DashboardWriter {
         is_empty ? "no slots"
                  : fmt::format("{:.0f}% full", 100 * live_bytes / std::max(capacity_bytes, 1.0)));
     for (const NodeStatus* node : nodes) {
+      const NodeState state = get_displayed_state(*node);
       std::string_view variant;
       if (node->state == NodeState::kMaintenance && is_abnormal(*node)) {
         variant = node->is_up ? "behind" : "absent";
-      } else if (node->state == NodeState::kUp &&
+      } else if (state == NodeState::kUp &&
                  !std::ranges::binary_search(rack.safe_nodes, node->name)) {
         variant = "needed";
       }
-      html_.add_markup("<i class='{} {}' title='{}'>{}</i>", get_node_state_name(node->state),
-                       variant, node->name,
-                       kStateLetters.at(to_integer(node->state) % kNodeStateCount));
+      html_.add_markup("<i class='{} {}' title='{}'>{}</i>", get_node_state_name(state), variant,
+                       node->name, kStateLetters.at(to_integer(state) % kNodeStateCount));
     }
     html_.add_markup("</span></summary>");
     begin_table({"Node", "State", "Live bytes"});
     for (const NodeStatus* node : nodes) {
       html_.add_markup("<tr><td>{}<td class={}><b>{}</b><td>{}", node->name,
-                       get_node_state_name(node->state), format_node_state(*node),
+                       get_node_state_name(get_displayed_state(*node)), format_node_state(*node),
                        format_node_usage(*node));
     }
     html_.add_markup("</table></details>");
@@ -402,7 +413,7 @@ class DashboardWriter {
     begin_records({"Node", "State", "Next automatic action"});
     for (const NodeStatus& node : nodes | std::views::take(kMaxRowCount)) {
       add_cell("", node.name);
-      add_colored_cell(get_node_state_name(node.state), format_node_state(node));
+      add_colored_cell(get_node_state_name(get_displayed_state(node)), format_node_state(node));
       add_cell("");
       if (node.transitions.empty()) continue;
       html_.add_markup("{} {}", node.transitions.front().description,
@@ -412,19 +423,27 @@ class DashboardWriter {
     html_.add_markup("</section>");
   }
 
-  void write_usage(std::string_view id, std::string_view title, std::string_view heading,
-                   const std::map<std::string, BucketUsage>& usages, std::string_view command) {
-    std::vector<std::pair<std::string_view, BucketUsage>> rows(usages.begin(), usages.end());
-    std::ranges::sort(rows, {},
-                      [](const auto& row) { return std::pair(~row.second.size_bytes, row.first); });
-    begin_section(id, title);
+  // Those at their quota come first.
+  void write_usage(std::string_view kind, std::string_view heading,
+                   const std::map<std::string, BucketUsage>& usages) {
+    std::vector<std::tuple<bool, std::string_view, BucketUsage>> rows;
+    rows.reserve(usages.size());
+    for (const auto& [name, usage] : usages)
+      rows.emplace_back(overview_.exhausted_quotas.contains(fmt::format("{} {}", kind, name)), name,
+                        usage);
+    std::ranges::sort(rows, {}, [](const auto& row) {
+      const auto& [is_exhausted, name, usage] = row;
+      return std::tuple(!is_exhausted, ~usage.size_bytes, name);
+    });
+    begin_section(fmt::format("{}s", kind), fmt::format("Largest {}s", kind));
     begin_records({heading, "Size", "Objects"});
-    for (const auto& [name, usage] : rows | std::views::take(kMaxRowCount)) {
+    for (const auto& [is_exhausted, name, usage] : rows | std::views::take(kMaxRowCount)) {
       add_cell("text", name);
+      if (is_exhausted) html_.add_markup(" <b class=critical>at its quota</b>");
       add_cell("nowrap", format_size(usage.size_bytes));
       add_cell("nowrap", std::to_string(usage.object_count));
     }
-    end_limited_table(rows.size(), command);
+    end_limited_table(rows.size(), fmt::format("dodeca {} list", kind));
     html_.add_markup("</section>");
   }
 

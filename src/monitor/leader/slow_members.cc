@@ -1,5 +1,6 @@
 #include "monitor/leader/slow_members.h"
 
+#include "cluster/delay_meter.h"
 #include "common/units.h"
 
 namespace dodeca {
@@ -60,6 +61,11 @@ SymptomMap find_slow_monitors(const LeaderContext& context) {
     if (monitor.is_voter) add_delays(context, "monitor", monitor.name, delays_by_name);
   }
   return find_slow_members(delays_by_name);
+}
+
+bool can_judge_round_trips(const LeaderContext& context, const MemberDelays& leader_delays) {
+  return context.get_time() >= context.election_time + DelayMeter::kMeasurementDuration &&
+         leader_delays.pause_per_second + DelayMeter::kTimerInterval < kSlowMemberDelays.round_trip;
 }
 
 std::vector<std::string> format_symptoms(const SymptomMap& symptoms) {

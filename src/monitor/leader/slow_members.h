@@ -17,6 +17,10 @@ SymptomMap find_slow_members(const std::map<std::string, MemberDelays>& delays_b
 SymptomMap find_slow_nodes(const LeaderContext& context);
 SymptomMap find_slow_monitors(const LeaderContext& context);
 
+// A node measures its round trips to the leader. Returns false if those that it reports now can
+// include pauses of this leader, or of the previous one.
+bool can_judge_round_trips(const LeaderContext& context, const MemberDelays& leader_delays);
+
 // Returns "NAME (SYMPTOM)" for each member.
 std::vector<std::string> format_symptoms(const SymptomMap& symptoms);
 

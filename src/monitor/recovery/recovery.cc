@@ -5,6 +5,7 @@
 #include "monitor/recovery/backup.h"
 #include "monitor/recovery/node_survey.h"
 #include "monitor/recovery/recovered_state.h"
+#include "monitor/state/event_history.h"
 
 namespace dodeca {
 namespace {
@@ -194,7 +195,11 @@ class Recovery {
       }
     }
     base.bucket_configurations = survey_.get_configurations();
-    return make_recovered_state(std::move(base), *map, epoch, options_.monitor);
+    const Epoch base_epoch = base.map.epoch;
+    Result<MonitorState> state =
+        make_recovered_state(std::move(base), *map, epoch, options_.monitor);
+    if (state) record_recovery_event(base_epoch, runtime_.get_wall_time(), options_.origin, *state);
+    return state;
   }
 
   // The other nodes and the gateways fetch the map from these nodes.

@@ -23,6 +23,7 @@ struct RecoveryOptions {
   // suffice instead of 10.
   bool trusts_disks = false;
   bool backup_lacks_access_keys = false;  // See Backup.
+  ChangeOrigin origin;
 };
 
 struct RecoveryOutcome {

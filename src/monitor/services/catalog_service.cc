@@ -11,6 +11,7 @@ namespace {
 
 // Leaves the rest of a gateway's timeout for the commit.
 constexpr Duration kMaxQueueDelay = 2s;
+constexpr std::size_t kMaxRestoreDetailSize = 2048;
 
 Failure make_queue_error() {
   return make_error(ErrorCode::kOverloaded,
@@ -154,6 +155,19 @@ Task<Result<EpochResponse>> CatalogService::handle_request(ChangeIdentityRequest
       [&] { return check_identity_limits(request.change, context_.map); });
   DODECA_CO_RETURN_IF_ERROR(epoch);
   if (!is_creation) DODECA_CO_RETURN_IF_ERROR(co_await verifier_.persist_map_on_nodes());
+  co_return EpochResponse{*epoch};
+}
+
+Task<Result<EpochResponse>> CatalogService::handle_request(RecordRestoreRequest request) {
+  if (context_.map.header.feature_version < kFeatureVersion5)
+    co_return make_error(ErrorCode::kFailedPrecondition, "this event needs feature_version=5");
+  if (!context_.map.buckets.contains(request.bucket_name))
+    co_return make_error(ErrorCode::kNotFound, "bucket={:?} does not exist", request.bucket_name);
+  request.detail.resize(std::min(request.detail.size(), kMaxRestoreDetailSize));
+  const Result<Epoch> epoch = co_await commit_catalog_command(
+      command::RecordRestore{std::move(request.bucket_name), std::move(request.detail)},
+      std::move(request.origin), /*may_refuse=*/false);
+  DODECA_CO_RETURN_IF_ERROR(epoch);
   co_return EpochResponse{*epoch};
 }
 

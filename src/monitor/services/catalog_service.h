@@ -17,6 +17,7 @@ class CatalogService {
   Task<Result<DeleteBucketResponse>> handle_request(DeleteBucketRequest request);
   Task<Result<EpochResponse>> handle_request(SetBucketCorsRequest request);
   Task<Result<EpochResponse>> handle_request(ChangeBucketRequest request);
+  Task<Result<EpochResponse>> handle_request(RecordRestoreRequest request);
   Task<Result<LeaderTime>> handle_request(GetLeaderTimeRequest request);
   Task<Result<EpochResponse>> handle_request(ChangeIdentityRequest request);
   Task<Result<CreateKeyRequest::Response>> handle_request(CreateKeyRequest request);

@@ -54,6 +54,21 @@ Limits find_bucket_limits(const MonitorState& state, const Bucket& bucket) {
   return deserialize<Limits>(document->second).value_or(Limits());
 }
 
+// Calls visit(kind, name, usage, limits) for the buckets and users of `report` that still exist.
+template <class Visit>
+void visit_usages(const MonitorState& state, const UsageReport& report, Visit visit) {
+  const ClusterMap& map = state.map;
+  for (const auto& [name, usage] : report.buckets) {
+    if (const auto bucket = map.buckets.find(name); bucket != map.buckets.end())
+      visit("bucket", name, usage, find_bucket_limits(state, bucket->second));
+  }
+  for (const auto& [name, usage] : report.users) {
+    if (const auto user = map.identities.find(make_user_identity(name));
+        user != map.identities.end())
+      visit("user", name, usage, user->second.limits);
+  }
+}
+
 // `kind` is "bucket" or "user".
 void write_usage(std::string_view kind, std::string_view name, const BucketUsage& usage,
                  const Limits& limits, MetricsWriter& writer) {
@@ -142,21 +157,27 @@ Task<Result<UsageReport>> UsageService::handle_request(GetBucketUsageRequest req
   co_return report;
 }
 
+std::set<std::string> UsageService::list_exhausted_quotas(const UsageReport& report) const {
+  std::set<std::string> names;
+  visit_usages(
+      context_.state, report,
+      [&](std::string_view kind, std::string_view name, const BucketUsage& usage,
+          const Limits& limits) {
+        for (const auto& [limit_name, value] :
+             {std::pair(kObjectLimit, usage.object_count), {kSizeLimit, usage.size_bytes}}) {
+          if (const std::uint64_t limit = get_limit(limits, limit_name);
+              limit > 0 && value >= limit)
+            names.insert(fmt::format("{} {}", kind, name));
+        }
+      });
+  return names;
+}
+
 Task<Status> UsageService::write_metrics(MetricsWriter& writer) {
   if (!context_.check_leadership()) co_return {};
   const Result<UsageReport> report = co_await handle_request({});
   DODECA_CO_RETURN_IF_ERROR(report);
-  const ClusterMap& map = context_.map;
-  for (const auto& [name, usage] : report->buckets) {
-    if (const auto bucket = map.buckets.find(name); bucket != map.buckets.end())
-      write_usage("bucket", name, usage, find_bucket_limits(context_.state, bucket->second),
-                  writer);
-  }
-  for (const auto& [name, usage] : report->users) {
-    if (const auto user = map.identities.find(make_user_identity(name));
-        user != map.identities.end())
-      write_usage("user", name, usage, user->second.limits, writer);
-  }
+  visit_usages(context_.state, *report, [&](const auto&... row) { write_usage(row..., writer); });
   co_return {};
 }
 

@@ -16,6 +16,8 @@ class UsageService {
   // For the dashboard, which must not wait for nodes that are stalled. It may return an earlier
   // report.
   Task<std::optional<UsageReport>> find_recent_report();
+  // Returns ClusterOverview::exhausted_quotas.
+  std::set<std::string> list_exhausted_quotas(const UsageReport& report) const;
   Task<Status> write_metrics(MetricsWriter& writer);
 
  private:

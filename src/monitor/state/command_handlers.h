@@ -16,6 +16,7 @@ struct CommandContext {
 Status execute_command(CommandContext context, const command::AnnounceMonitorChange& command);
 Status execute_command(CommandContext context, const command::RaiseFeatureVersion& command);
 Status execute_command(CommandContext context, const command::SetReservedMonitor& command);
+Status execute_command(CommandContext context, const command::RecordRestore& command);
 
 // node_commands.cc
 Status execute_command(CommandContext context, const command::RegisterNode& command);

@@ -50,6 +50,10 @@ Status execute_command(CommandContext context, const command::SetReservedMonitor
   return {};
 }
 
+Status execute_command(CommandContext /*context*/, const command::RecordRestore& /*command*/) {
+  return {};
+}
+
 BatchResult apply_batch(MonitorState& state, const CommandBatch& batch,
                         const CommandObserver& observer) {
   const bool is_new_cluster = state.map.epoch == kFoundingEpoch && state.map.nodes.empty();

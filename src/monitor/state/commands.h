@@ -214,20 +214,28 @@ struct ChangeIdentity {
   IdentityChange change;
 };
 
+// From kFeatureVersion5. It adds only an event.
+struct RecordRestore {
+  std::string bucket_name;
+  std::string detail;
+};
+
 }  // namespace command
 
-using Command = std::variant<
-    command::RegisterNode, command::SetLiveness, command::ReportGroups, command::ReportUsage,
-    command::MarkOut, command::ChangeNode, command::BeginLease, command::FinishBarrier,
-    command::ExtendLeases, command::ReleaseLeases, command::ExpireLease,
-    command::InitializePlacement, command::PlanMoves, command::SetRebalanceState,
-    command::SetThrottle, command::SwitchSlot, command::SwitchBack, command::RebuildSlot,
-    command::ReleaseSlot, command::CreateBucket, command::CreateKey, command::RevokeKey,
-    command::SetSetting, command::AdvanceWriteHorizon, command::CommitCheckpoint,
-    command::DeleteBucket, command::SetBucketCors, command::AdvanceEpochAges,
-    command::AnnounceMonitorChange, command::RaiseFeatureVersion, command::RenameRack,
-    command::AcceptLoss, command::AdvanceEarlyHorizon, command::SetReservedMonitor,
-    command::SetBucketConfiguration, command::SetBucketVersioning, command::ChangeIdentity>;
+using Command =
+    std::variant<command::RegisterNode, command::SetLiveness, command::ReportGroups,
+                 command::ReportUsage, command::MarkOut, command::ChangeNode, command::BeginLease,
+                 command::FinishBarrier, command::ExtendLeases, command::ReleaseLeases,
+                 command::ExpireLease, command::InitializePlacement, command::PlanMoves,
+                 command::SetRebalanceState, command::SetThrottle, command::SwitchSlot,
+                 command::SwitchBack, command::RebuildSlot, command::ReleaseSlot,
+                 command::CreateBucket, command::CreateKey, command::RevokeKey, command::SetSetting,
+                 command::AdvanceWriteHorizon, command::CommitCheckpoint, command::DeleteBucket,
+                 command::SetBucketCors, command::AdvanceEpochAges, command::AnnounceMonitorChange,
+                 command::RaiseFeatureVersion, command::RenameRack, command::AcceptLoss,
+                 command::AdvanceEarlyHorizon, command::SetReservedMonitor,
+                 command::SetBucketConfiguration, command::SetBucketVersioning,
+                 command::ChangeIdentity, command::RecordRestore>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {

@@ -91,6 +91,13 @@ class EventRecorder {
               batch_.origin);
   }
 
+  void record_restores() {
+    for (const Command& command : batch_.commands) {
+      if (const auto* restore = std::get_if<command::RecordRestore>(&command))
+        add_event("BUCKET_RESTORE_STARTED", restore->bucket_name, restore->detail, batch_.origin);
+    }
+  }
+
  private:
   void add_event(std::string code, std::string subject, std::string detail, ChangeOrigin origin) {
     ClusterEvent event{map_.epoch, batch_.time, std::move(code), std::move(origin),
@@ -305,6 +312,18 @@ void record_batch_events(const ClusterMap& previous_map, std::uint64_t previous_
   EventRecorder recorder(previous_map, batch, state);
   if (state.map.epoch == previous_map.epoch) recorder.compare_maps();
   recorder.compare_throttle(previous_throttle);
+  recorder.record_restores();
+}
+
+void record_recovery_event(Epoch last_recorded_epoch, WallTime time, ChangeOrigin origin,
+                           MonitorState& state) {
+  append_event(state.events,
+               {state.map.epoch,
+                time,
+                "MONITORS_RECOVERED",
+                std::move(origin),
+                fmt::format("events after map version {} are missing", last_recorded_epoch),
+                {state.map.header.monitors.front().name}});
 }
 
 void record_monitor_events(const std::vector<MonitorInfo>& previous_monitors, MonitorState& state) {

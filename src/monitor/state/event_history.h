@@ -16,6 +16,9 @@ void record_batch_events(const ClusterMap& previous_map, std::uint64_t previous_
                          const CommandBatch& batch, MonitorState& state);
 // The same for a change of the Raft membership.
 void record_monitor_events(const std::vector<MonitorInfo>& previous_monitors, MonitorState& state);
+// Requires: `state` is that of make_recovered_state.
+void record_recovery_event(Epoch last_recorded_epoch, WallTime time, ChangeOrigin origin,
+                           MonitorState& state);
 
 ListEventsRequest::Response list_events(const MonitorState& state,
                                         const ListEventsRequest& request);

@@ -30,6 +30,7 @@ struct ClusterOverview {
   std::vector<ClusterEvent> events;        // The latest ones, oldest first.
   std::vector<QueuedRequestStatus> queue;
   std::optional<UsageReport> usage;
+  std::set<std::string> exhausted_quotas;  // "bucket NAME" or "user NAME".
 };
 
 // For the leader.

@@ -140,6 +140,8 @@ class StatusBuilder {
     for (const NodeId id : reachability_.list_unreachable_nodes()) {
       const NodeInfo& node = map_.get_node(id);
       if (!node.is_up || node.lease) continue;
+      const auto entry = std::ranges::find(status_.nodes, node.name, &NodeStatus::name);
+      if (entry != status_.nodes.end()) entry->is_unreachable = true;
       descriptions.push_back(fmt::format("{} (from {})", node.name,
                                          format_names(reachability_.list_affected_gateways(id))));
     }

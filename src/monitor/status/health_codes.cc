@@ -101,7 +101,7 @@ constexpr HealthDefinition kDefinitions[] = {
     {kGroupsDegraded, "GROUPS_DEGRADED", kWarning,
      "placement groups with fewer than 12 available pieces", kRestorePieces, kRepairPieces},
     {kCertificateExpiring, "CERTIFICATE_EXPIRING", kWarning,
-     "certificates that expire soon or are not valid", kReplaceCertificate},
+     "certificates that expire soon, are not valid or were not reloaded", kReplaceCertificate},
     {kClockSkew, "CLOCK_SKEW", kWarning, "processes whose clocks differ from the others'",
      "repair the time synchronization of their machines"},
 };
@@ -144,7 +144,13 @@ void HealthChecks::clear_next_action(HealthCode code) {
 void HealthChecks::fill_status(ClusterStatus& status) const {
   for (const auto& [code, check] : checks_) {
     status.health = std::max(status.health, check.severity);
-    std::string& next_action = status.health_checks.emplace_back(check).next_action;
+    HealthCheck& added_check = status.health_checks.emplace_back(check);
+    std::string& next_action = added_check.next_action;
+    if (check.remedy == kRestorePieces && contains_check(kNodeUnreachable)) {
+      added_check.remedy = fmt::format("repair the links of NODE_UNREACHABLE; {}", check.remedy);
+      if (next_action == kRepairPieces)
+        next_action = "other nodes catch up and rebuild; see NODE_UNREACHABLE";
+    }
     if (next_action != kRepairPieces && next_action != kRebuildSlots) continue;
     for (const HealthCode cause : {kRebuildBlocked, kRepairStalled}) {
       if (!contains_check(cause)) continue;

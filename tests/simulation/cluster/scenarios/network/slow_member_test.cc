@@ -160,6 +160,22 @@ TEST_P(SlowMemberTest, LeadershipMovesOnceToAMonitorThatIsNotSlow) {
 INSTANTIATE_TEST_SUITE_P(Faults, SlowMemberTest, testing::ValuesIn(kFaultCases),
                          testing::PrintToStringParamName());
 
+// One monitor cannot pass on its leadership, and five can.
+TEST(PausingLeaderTest, NoNodeIsNamedForItsRoundTrips) {
+  for (const int monitor_count : {1, 5}) {
+    ScriptedCluster cluster({.monitor_count = monitor_count, .group_count = 8});
+    Machine& leader = cluster.get_leader();
+    for (int index = 0; index < 60; ++index) {
+      cluster.set_paused(leader, true);
+      cluster.simulator.run_for(300ms);
+      cluster.set_paused(leader, false);
+      const TimePoint end_time = cluster.simulator.get_time() + 200ms;
+      ASSERT_EQ(cluster.get_health_check("NODE_SLOW").message, "");
+      cluster.simulator.run_for(std::max<Duration>(end_time - cluster.simulator.get_time(), 0s));
+    }
+  }
+}
+
 class SlowHomeTest : public testing::TestWithParam<FaultCase>, public SlowMemberFixture {
  protected:
   SlowHomeTest() : SlowMemberFixture(/*copy_cache_bytes=*/16 << 20) {}
