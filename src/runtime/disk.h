@@ -66,8 +66,8 @@ class File {
   virtual Task<Result<std::uint64_t>> get_size() = 0;
   // Extends the file to at least `size` bytes that occupy space on the disk.
   virtual Task<Status> allocate_space(std::uint64_t size) = 0;
-  // Fails if the path by which the file was opened no longer leads to it, because the file or its
-  // directory was removed, replaced or unmounted.
+  // kNotFound if the file or its directory was removed, replaced or unmounted since the open.
+  // kCorruption if another program has truncated it. Writes, syncs and truncations then fail too.
   virtual Status verify_path() = 0;
 };
 

@@ -155,6 +155,7 @@ Status SegmentStore::check_disk() {
   // The copy starts one check later, so a directory that is being removed gets no new file.
   if (!context_.list_live_unlinked_segments().empty()) context_.request_reclamation();
   context_.files.detect_unlinked_segments();
+  log_->check_journal();
   if (!get_usage().is_full) last_room_time_ = context_.runtime.get_time();
   space_check_due_.notify_all();
   return context_.failure.get_status();

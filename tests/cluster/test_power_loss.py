@@ -1,6 +1,7 @@
 """A node on a real file system survives the loss of the page cache and of the disk's cache."""
 
 import contextlib
+import os
 import shutil
 import subprocess
 import sys
@@ -60,7 +61,7 @@ def link_data_directory(cluster: ObservedCluster, target: Path) -> None:
 
 
 def write_objects_and_cut_power(
-    cluster: ObservedCluster, mount_point: Path, options: str
+    cluster: ObservedCluster, mount_point: Path, journal_fault: str | None
 ) -> ObjectSet:
     """Each write is acknowledged by exactly 10 nodes, one of which is NODE."""
     objects = cluster.create_objects()
@@ -69,25 +70,34 @@ def write_objects_and_cut_power(
     (cluster.get_data_directory(NODE) / "log.journal").unlink()
     with mount_image(mount_point) as root:
         shutil.move(cluster.get_data_directory(NODE), root / "data")
-    with mount_volatile_image(mount_point, options) as root:
+    with mount_volatile_image(mount_point, "rw") as root:
         link_data_directory(cluster, root / "data")
         cluster.control_processes("start", NODE)
         cluster.verify_full_redundancy()
         cluster.control_processes("kill", "r08n01", "r09n01")
         objects.put_objects("large", [5 * MIB] * 2)
+        journal = root / "data" / "log.journal"
+        if journal_fault == "truncated":
+            os.truncate(journal, 0)
+        elif journal_fault == "renamed":
+            journal.rename(root / "log.journal")
+            subprocess.run(["sync", "--file-system", root], check=True)
         objects.put_objects("small", [3 * KIB] * 40)
         Path(f"{mount_point}.img.off").touch()
         cluster.control_processes("kill", NODE)
     return objects
 
 
-@pytest.mark.parametrize("file_system", MKFS_COMMANDS)
+@pytest.mark.parametrize(
+    ("file_system", "journal_fault"),
+    [*((name, None) for name in MKFS_COMMANDS), ("ext4", "truncated"), ("ext4", "renamed")],
+)
 def test_acknowledged_pieces_survive_the_loss_of_the_disk_cache(
-    cluster: ObservedCluster, scratch_directory: Path, file_system: str
+    cluster: ObservedCluster, scratch_directory: Path, file_system: str, journal_fault: str | None
 ) -> None:
     mount_point = scratch_directory / "disk"
     format_disk(mount_point, file_system)
-    objects = write_objects_and_cut_power(cluster, mount_point, "rw")
+    objects = write_objects_and_cut_power(cluster, mount_point, journal_fault)
     if file_system.startswith("ext4"):
         result = subprocess.run(["/usr/sbin/e2fsck", "-fy", f"{mount_point}.img"])
         assert result.returncode in (0, 1)

@@ -16,6 +16,10 @@ MOUNT_OVERLAY = (
     f"{MOUNT_EXT4}; cd disk; mkdir lower upper work; "
     "mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work{} overlay ../disk; cd .."
 )
+MOUNT_IMAGE_IN_MEMORY = (
+    "mkdir memory; mount -t tmpfs tmpfs memory; truncate -s 64M memory/image; "
+    "/usr/sbin/mkfs.ext4 -q memory/image; mount -o loop memory/image disk"
+)
 # Replaces /sys/dev/block by a mock, in which the device of "disk" is {0}.
 MOCK_DEVICE = (
     f"{MOUNT_EXT4}; mkdir -p block zram0 ram1p1 dm-0/slaves; ln -s ../../ram1p1 dm-0/slaves; "
@@ -30,6 +34,7 @@ MOUNTS = {
     "ramfs": ("mount -t ramfs ramfs disk", "is on ramfs"),
     "zram": (MOCK_DEVICE.format("zram0"), "is on the RAM disk zram0"),
     "volume-on-ram-disk": (MOCK_DEVICE.format("dm-0"), "is on the RAM disk ram1p1"),
+    "loop-on-tmpfs": (MOUNT_IMAGE_IN_MEMORY, " on tmpfs"),
     "nobarrier": (f"{MAKE_EXT4}; mount -o loop,nobarrier image disk", "option nobarrier"),
     "barrier=0": (f"{MAKE_EXT4}; mount -o loop,barrier=0 image disk", "option nobarrier"),
     "nobarrier-in-superblock": (
@@ -50,6 +55,8 @@ def run_failing_daemon(
 ) -> list[str]:
     """Returns the lines of its log. Its network namespace is empty, so every start fails."""
     (directory / "disk").mkdir(parents=True)
+    if subprocess.check_output(["stat", "-fc%T", directory], text=True).strip() == "tmpfs":
+        pytest.skip(f"every image in directory={directory} is refused, because it is in memory")
     command = [
         "unshare", "--mount", "--net", "sh", "-ec", f'{mount_script}; echo ready; exec "$@"', "sh",
         str(DODECA_PATH), *arguments, f"--cluster-file={cluster.directory / 'cluster.toml'}",

@@ -1,7 +1,9 @@
 #include "runtime/linux/file_system.h"
 
 #include <fcntl.h>
+#include <linux/btrfs.h>
 #include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/utsname.h>
@@ -9,11 +11,13 @@
 #include <algorithm>
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
+#include <boost/uuid/uuid_io.hpp>
 #include <fstream>
 #include <iterator>
 #include <set>
 
 #include "runtime/disk.h"
+#include "runtime/linux/file_descriptor.h"
 
 namespace dodeca {
 namespace {
@@ -28,26 +32,78 @@ std::set<std::string> read_words(const std::filesystem::path& path) {
   return {std::istream_iterator<std::string>(file), {}};
 }
 
-std::filesystem::path get_device_link(const struct statx& attributes) {
-  return fmt::format("/sys/dev/block/{}:{}", attributes.stx_dev_major, attributes.stx_dev_minor);
+std::filesystem::path get_device_link(std::uint32_t major, std::uint32_t minor) {
+  return fmt::format("/sys/dev/block/{}:{}", major, minor);
 }
 
 // Returns the empty path if the file is on no block device.
 std::filesystem::path find_device_name(const struct statx& attributes) {
   std::error_code error;
-  return std::filesystem::read_symlink(get_device_link(attributes), error).filename();
+  return std::filesystem::read_symlink(
+             get_device_link(attributes.stx_dev_major, attributes.stx_dev_minor), error)
+      .filename();
 }
 
-// Returns the name of a RAM disk that holds `device`, a directory of sysfs, or a part of it.
-std::optional<std::string> find_ram_disk(const std::filesystem::path& device) {
+// Btrfs gives its files an anonymous device, and lists its own ones under its UUID.
+std::filesystem::path find_btrfs_devices(const std::filesystem::path& path) {
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  btrfs_ioctl_fs_info_args info{};
+  if (ioctl(descriptor.get(), BTRFS_IOC_FS_INFO, &info) != 0) return {};
+  boost::uuids::uuid id{};
+  std::ranges::copy(info.fsid, id.begin());
+  return std::filesystem::path("/sys/fs/btrfs") / to_string(id) / "devices";
+}
+
+std::optional<std::string> find_memory_storage(const std::filesystem::path& path, int max_depth);
+
+// Like find_memory_storage, for `device`, a directory of sysfs.
+std::optional<std::string> find_memory_device(const std::filesystem::path& device, int max_depth);
+
+std::optional<std::string> search_devices(const std::filesystem::path& directory, int max_depth) {
   std::error_code error;
-  // The name of a partition begins with that of its disk.
-  std::string name = std::filesystem::canonical(device, error).filename();
-  if (name.starts_with("ram") || name.starts_with("zram")) return name;
-  for (const auto& entry : std::filesystem::directory_iterator(device / "slaves", error)) {
-    if (auto lower_name = find_ram_disk(entry.path())) return lower_name;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    if (auto storage = find_memory_device(entry.path(), max_depth)) return storage;
   }
   return std::nullopt;
+}
+
+std::optional<std::string> find_memory_device(const std::filesystem::path& device, int max_depth) {
+  std::error_code error;
+  std::filesystem::path disk = std::filesystem::canonical(device, error);
+  if (error) return std::nullopt;
+  const std::string name = disk.filename();
+  // The name of a partition begins with that of its disk.
+  if (name.starts_with("ram") || name.starts_with("zram")) return "the RAM disk " + name;
+  if (std::filesystem::exists(disk / "partition", error)) disk = disk.parent_path();
+  std::ifstream loop_attribute(disk / "loop/backing_file");
+  // A later mount can make the file's path lead back to this device, hence `max_depth`.
+  if (std::string file; max_depth > 0 && std::getline(loop_attribute, file)) {
+    if (const auto storage = find_memory_storage(file, max_depth - 1))
+      return fmt::format("the loop device {} on {}", name, *storage);
+  }
+  return search_devices(disk / "slaves", max_depth);
+}
+
+// Describes the storage in memory that holds `path`, or a part of its file system. It follows at
+// most `max_depth` loop devices.
+std::optional<std::string> find_memory_storage(const std::filesystem::path& path, int max_depth) {
+  struct statfs file_system{};
+  struct statx attributes{};
+  if (statfs(path.c_str(), &file_system) != 0 ||
+      statx(AT_FDCWD, path.c_str(), 0, STATX_TYPE, &attributes) != 0) {
+    return std::nullopt;
+  }
+  // The file of a loop device can be another device, whose node is on a tmpfs.
+  if (S_ISBLK(attributes.stx_mode)) {
+    return find_memory_device(get_device_link(attributes.stx_rdev_major, attributes.stx_rdev_minor),
+                              max_depth);
+  }
+  if (file_system.f_type == TMPFS_MAGIC) return "tmpfs";
+  if (file_system.f_type == RAMFS_MAGIC) return "ramfs";
+  if (file_system.f_type == BTRFS_SUPER_MAGIC)
+    return search_devices(find_btrfs_devices(path), max_depth);
+  return find_memory_device(get_device_link(attributes.stx_dev_major, attributes.stx_dev_minor),
+                            max_depth);
 }
 
 bool is_ext4_without_journal(const struct statx& attributes) {
@@ -109,12 +165,9 @@ Status check_sync_durability(const std::filesystem::path& directory) {
       statx(AT_FDCWD, directory.c_str(), 0, STATX_MNT_ID, &attributes) != 0) {
     return {};
   }
-  if (file_system.f_type == TMPFS_MAGIC || file_system.f_type == RAMFS_MAGIC) {
-    return refuse_directory(file_system.f_type == TMPFS_MAGIC ? "tmpfs" : "ramfs",
-                            "use a directory on a disk");
-  }
-  if (const std::optional<std::string> name = find_ram_disk(get_device_link(attributes)))
-    return refuse_directory(fmt::format("the RAM disk {}", *name), "use a directory on a disk");
+  constexpr int kMaxLoopDepth = 4;
+  if (const std::optional<std::string> storage = find_memory_storage(directory, kMaxLoopDepth))
+    return refuse_directory(*storage, "use a directory on a disk");
   const bool is_ext4 = file_system.f_type == EXT4_SUPER_MAGIC;
   const std::filesystem::path device_name = find_device_name(attributes);
   // The inode of a removed file can still claim the blocks of a synced one, which e2fsck destroys.

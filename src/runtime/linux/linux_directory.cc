@@ -6,6 +6,8 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
+#include <atomic>
+
 #include "runtime/linux/direct_writer.h"
 #include "runtime/linux/file_mapping.h"
 #include "runtime/linux/file_system.h"
@@ -135,12 +137,26 @@ struct OpenFile {
   }
 
   Status write_data(std::uint64_t offset, const BufferChain& data, Durability durability) const {
-    if (durability != Durability::kDirect) {
+    const std::uint64_t end_offset = offset + get_total_size(data);
+    // After this write, the size would no longer show a truncation.
+    if (round_up_to_page(end_offset) >= *known_size)
+      DODECA_RETURN_IF_ERROR(check_intact(/*requires_link=*/false));
+    if (durability == Durability::kDirect) {
+      DODECA_RETURN_IF_ERROR(check_result(direct_writer->write_pages(offset, data), "write"));
+    } else {
       DODECA_RETURN_IF_ERROR(write_with_early_writeback(offset, data));
-      return durability == Durability::kSynced ? sync_data() : Status{};
     }
-    DODECA_RETURN_IF_ERROR(check_result(direct_writer->write_pages(offset, data), "write"));
-    return check_sync_result(direct_writer->sync_pages());
+    for (std::uint64_t size = *known_size; size < end_offset && end_offset > offset &&
+                                           !known_size->compare_exchange_weak(size, end_offset);) {
+    }
+    if (durability == Durability::kDirect) return check_sync_result(direct_writer->sync_pages());
+    return durability == Durability::kSynced ? sync_data() : Status{};
+  }
+
+  Status truncate_data(std::uint64_t size) const {
+    DODECA_RETURN_IF_ERROR(check_intact(/*requires_link=*/false));
+    *known_size = std::min<std::uint64_t>(*known_size, size);
+    return check_result(ftruncate(descriptor.get(), size), "truncate");
   }
 
   Status sync_data() const {
@@ -151,17 +167,29 @@ struct OpenFile {
   // Never returns kNoSpace: a failed sync may have lost data, which freeing space does not repair.
   Status check_sync_result(int result) const {
     Status status = check_result(result, "sync");
-    if (status) status = check_linked();
+    if (status) status = check_intact(/*requires_link=*/true);
     if (!status) status.error().code = ErrorCode::kIoError;
     return status;
   }
 
-  // A deleted file accepts writes and syncs, but its data ends with the process.
-  Status check_linked() const {
+  // A deleted file accepts writes and syncs, but its data ends with the process. A truncated one
+  // accepts them too, but lacks the earlier bytes by which the next start finds them.
+  Status check_intact(bool requires_link) const {
+    const std::uint64_t expected_size = *known_size;
     struct stat attributes{};
     DODECA_RETURN_IF_ERROR(check_result(fstat(descriptor.get(), &attributes), "stat"));
-    if (attributes.st_nlink > 0) return {};
-    return make_error(ErrorCode::kIoError, "sync path={}: the file was deleted", path.string());
+    if (requires_link && attributes.st_nlink == 0)
+      return make_error(ErrorCode::kIoError, "sync path={}: the file was deleted", path.string());
+    return check_size(attributes, expected_size, ErrorCode::kIoError);
+  }
+
+  // `expected_size` is known_size before `attributes` were read. Another thread may change both.
+  Status check_size(const struct stat& attributes, std::uint64_t expected_size,
+                    ErrorCode error_code) const {
+    if (std::cmp_greater_equal(attributes.st_size, std::min(expected_size, known_size->load())))
+      return {};
+    return make_error(error_code, "another program has truncated path={} from size={} to size={}",
+                      path.string(), expected_size, attributes.st_size);
   }
 
   Result<std::vector<std::string>> list_names() const {
@@ -182,6 +210,8 @@ struct OpenFile {
   FileDescriptor descriptor;
   std::filesystem::path path;
   std::unique_ptr<DirectWriter> direct_writer;  // Null for a directory.
+  // The size at the open, changed by the completed writes and the truncations through this object.
+  std::unique_ptr<std::atomic_uint64_t> known_size = std::make_unique<std::atomic_uint64_t>(0);
 };
 
 // The threads of one disk. Reads have their own, so that a slow sync does not delay them.
@@ -232,9 +262,8 @@ class LinuxFile final : public File {
     return workers_.writers.run_function([file = file_] { return file->sync_data(); });
   }
   Task<Status> truncate(std::uint64_t size) override {
-    return workers_.writers.run_function([file = file_, size] {
-      return file->check_result(ftruncate(file->descriptor.get(), size), "truncate");
-    });
+    return workers_.writers.run_function(
+        [file = file_, size] { return file->truncate_data(size); });
   }
   Task<Result<std::uint64_t>> get_size() override {
     struct stat attributes{};
@@ -255,8 +284,10 @@ class LinuxFile final : public File {
           file_->check_result(fstat(file_->descriptor.get(), &attributes), "stat"));
       inode_.emplace(attributes.st_dev, attributes.st_ino);
     }
+    const std::uint64_t expected_size = *file_->known_size;
     DODECA_RETURN_IF_ERROR(file_->check_result(stat(file_->path.c_str(), &attributes), "stat"));
-    if (inode_ == std::pair(attributes.st_dev, attributes.st_ino)) return {};
+    if (inode_ == std::pair(attributes.st_dev, attributes.st_ino))
+      return file_->check_size(attributes, expected_size, ErrorCode::kCorruption);
     return make_error(ErrorCode::kNotFound, "path={} is another file", file_->path.string());
   }
 
@@ -299,7 +330,7 @@ WriteProgress run_writes(std::span<const FileWrite> writes) {
     progress.status = file.write_data(write.offset, write.data, write.durability);
     // A later write may make this one durable, without a sync that would notice a deletion.
     if (progress.status && write.durability == Durability::kBuffered) {
-      progress.status = file.check_linked();
+      progress.status = file.check_intact(/*requires_link=*/true);
     }
     if (!progress.status) break;
     ++progress.completed_count;
@@ -328,9 +359,11 @@ class LinuxDirectory final : public Directory {
                                                                  error_number);
           }
           auto direct_writer = std::make_unique<DirectWriter>(file.get());
-          return std::make_shared<LinuxFile>(
-              workers_,
-              OpenFile{std::move(file), directory_.path / name, std::move(direct_writer)});
+          OpenFile open_file{std::move(file), directory_.path / name, std::move(direct_writer)};
+          struct stat attributes{};
+          if (fstat(open_file.descriptor.get(), &attributes) == 0)
+            *open_file.known_size = attributes.st_size;
+          return std::make_shared<LinuxFile>(workers_, std::move(open_file));
         });
   }
   Task<WriteProgress> write_files(std::vector<FileWrite> writes) override {

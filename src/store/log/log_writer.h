@@ -43,6 +43,7 @@ class LogWriter {
   // Finishes the queued records and syncs the segments. No record may be appended afterwards.
   Task<Status> close();
 
+  void check_journal() { appender_.check_journal(); }
   SegmentId get_unused_segment() const { return appender_.get_unused_segment(); }
   std::uint64_t get_queued_bytes(WriteUrgency urgency) const {
     return queued_bytes_.at(urgency == WriteUrgency::kBackground);

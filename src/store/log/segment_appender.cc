@@ -54,6 +54,10 @@ Task<Result<bool>> SegmentAppender::append_batch(BufferChain bytes, bool should_
   co_return is_journaled;
 }
 
+void SegmentAppender::check_journal() {
+  if (journal_.has_unreleased_entries() && journal_.detect_file_loss()) start_background_sync();
+}
+
 Task<Status> SegmentAppender::close() {
   co_await creation_.join_all();
   DODECA_CO_RETURN_IF_ERROR(co_await sync_segments());
@@ -76,19 +80,13 @@ Task<Result<bool>> SegmentAppender::write_batch(BufferChain bytes, bool should_j
   const WriteProgress progress = co_await directory_.write_files(writes);
   if (progress.completed_count == 0) co_return Failure(progress.status.error());
   files_.mark_unsynced(segment_, file_);
-  if (progress.completed_count == 2) {
+  const bool is_journal_lost = is_journaled && journal_.detect_file_loss();
+  if (progress.completed_count == 2 && !is_journal_lost) {
     journal_.commit_entry(writes[1]);
     co_return true;
   }
-  const bool is_journal_unlinked = !progress.status && has_lost_path(*writes[1].file);
-  if (is_journal_unlinked) {
-    log_warning("small writes are slower until the next start: {}",
-                progress.status.error().message);
-    journal_.disable_ring();
-  }
   // A full copy-on-write file system refuses the entry. If a part is written, it does no harm.
-  if (progress.status || is_journal_unlinked ||
-      has_error_code(progress.status, ErrorCode::kNoSpace)) {
+  if (progress.status || is_journal_lost || has_error_code(progress.status, ErrorCode::kNoSpace)) {
     DODECA_CO_RETURN_IF_ERROR(co_await sync_segments());
     co_return false;
   }

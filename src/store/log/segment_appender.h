@@ -29,6 +29,8 @@ class SegmentAppender {
   Task<Status> start_segment();
   // Appends at get_size(). Returns whether the journal has made the batch durable.
   Task<Result<bool>> append_batch(BufferChain bytes, bool should_journal);
+  // Starts a sync of the segments if the journal has lost entries that they still need.
+  void check_journal();
   // Syncs the segments and empties the journal.
   Task<Status> close();
 

@@ -136,16 +136,25 @@ Task<Status> WriteJournal::open(Runtime& runtime, std::uint64_t size, GapHandler
 }
 
 Task<Status> WriteJournal::close() {
-  if (std::exchange(capacity_, 0) == 0) co_return Status();
+  if (std::exchange(capacity_, 0) == 0 || is_file_lost_) co_return Status();
   const Status status = co_await file_->write(
       0, {encode_header_page(files_.get_identity(), kEmptyNonce)}, Durability::kDirect);
-  co_return has_error_code(status, ErrorCode::kNoSpace) || has_lost_path(*file_) ? Status()
-                                                                                 : status;
+  co_return has_error_code(status, ErrorCode::kNoSpace) || detect_file_loss() ? Status() : status;
+}
+
+bool WriteJournal::detect_file_loss() {
+  if (is_file_lost_ || !file_) return is_file_lost_;
+  const Status status = file_->verify_path();
+  is_file_lost_ = has_error_code(status, ErrorCode::kNotFound) ||
+                  has_error_code(status, ErrorCode::kCorruption);
+  if (is_file_lost_)
+    log_warning("small writes are slower until the next start: {}", status.error().message);
+  return is_file_lost_;
 }
 
 bool WriteJournal::accepts_batch(std::uint64_t size) const {
   const std::uint64_t entry_size = round_up_to_page(sizeof(EntryHeader) + size);
-  return size <= kMaxBatchSize && entry_size <= capacity_ / 2 &&
+  return !is_file_lost_ && size <= kMaxBatchSize && entry_size <= capacity_ / 2 &&
          find_entry_position(entry_size) + entry_size <= tail_ + capacity_;
 }
 

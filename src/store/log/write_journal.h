@@ -33,8 +33,10 @@ class WriteJournal {
   // Spares the next start a scan of the ring. Requires: every entry was released.
   Task<Status> close();
 
-  // Accepts no further entry.
-  void disable_ring() { capacity_ = 0; }
+  // Returns whether another program has removed, replaced or truncated the file. The next start
+  // would then miss its entries, and the ring accepts no further one.
+  bool detect_file_loss();
+  bool has_unreleased_entries() const { return tail_ < head_; }
   // Whether a batch of `size` bytes should go to the ring, and fits now.
   bool accepts_batch(std::uint64_t size) const;
   // Returns the write of the next entry. Requires: accepts_batch.
@@ -66,6 +68,7 @@ class WriteJournal {
   Directory& directory_;
   SegmentFiles& files_;
   std::shared_ptr<File> file_;
+  bool is_file_lost_ = false;
   std::uint64_t nonce_ = 0;
   std::uint64_t capacity_ = 0;  // Without the header page; 0 if there is no usable file.
   // Positions count bytes, and grow across laps.

@@ -40,6 +40,29 @@ TEST_F(LinuxDiskTest, ReadsCachedAndUncachedRanges) {
   EXPECT_TRUE(run_task(file->read(20, 100)).value().empty());
 }
 
+TEST_F(LinuxDiskTest, FileThatAnotherProgramHasTruncatedRefusesChanges) {
+  const Buffer page(std::string(kPageSize, 'a'));
+  for (const Durability durability :
+       {Durability::kBuffered, Durability::kSynced, Durability::kDirect}) {
+    const std::string name = std::to_string(to_integer(durability));
+    const auto file = create_file(name);
+    ASSERT_TRUE(run_task(file->write(0, {page, page, page, page}, durability)));
+    ASSERT_TRUE(run_task(file->truncate(3 * kPageSize)));
+    ASSERT_TRUE(file->verify_path());
+    const auto reopened_file = run_task(directory_->open_file(name, OpenMode::kExisting)).value();
+    std::filesystem::resize_file(path_ / name, 0);
+    for (const std::uint64_t page_index : {3, 2, 1}) {
+      EXPECT_FALSE(
+          run_task(directory_->write_files({{file, page_index * kPageSize, {page}, durability}}))
+              .status);
+    }
+    EXPECT_FALSE(run_task(reopened_file->write(3 * kPageSize, {page}, durability)));
+    EXPECT_FALSE(run_task(file->truncate(3 * kPageSize)));
+    EXPECT_FALSE(run_task(file->sync()));
+    EXPECT_TRUE(has_error_code(file->verify_path(), ErrorCode::kCorruption));
+  }
+}
+
 TEST_F(LinuxDiskTest, DirectWritesArePaddedAndVisibleToReads) {
   const auto file = create_file("file");
   std::string expected(3 * kPageSize, 'a');

@@ -84,6 +84,22 @@ TEST_F(UnlinkedSegmentTest, WriteAfterARenameOfTheActiveSegmentSurvivesACrash) {
   EXPECT_EQ(run_task(store_->read_blocks(kShard, records_.back().id, 0, 2)).value().size(), 2);
 }
 
+// The start finds the loss only by the size of the file, which a further write would restore.
+TEST_F(UnlinkedSegmentTest, TruncationOfTheActiveSegmentStopsTheStoreUntilItsNextStart) {
+  reopen_store();
+  put_records(1);
+  ASSERT_TRUE(run_task(store_->flush_index()));
+  const std::filesystem::path path = path_ / list_segment_names().back();
+  std::filesystem::resize_file(path, 0);
+  EXPECT_FALSE(run_task(store_->put_write(kShard, make_write(1000, "small", WriteState::kSaved, 2),
+                                          {}, WriteOptions{})));
+  EXPECT_FALSE(store_->check_disk());
+  EXPECT_EQ(std::filesystem::file_size(path), 0);
+  reopen_store();
+  records_.pop_back();
+  check_records_after_restart();
+}
+
 Task<> create_segment(store::SegmentFiles& files, store::SegmentId segment, Status& status) {
   status = (co_await files.create_segment(segment)).map([](const auto& /*file*/) {});
 }
