@@ -42,6 +42,19 @@ MonitoringSources make_monitoring_sources(Service& service, const std::string& n
   return sources;
 }
 
+// An exit would count toward the limit of starts that keeps a node with a failing disk down.
+Task<> wait_for_host(Runtime& runtime, std::uint32_t host) {
+  for (int attempt_count = 0;; ++attempt_count) {
+    const auto listener = runtime.get_network().listen({host}, {});
+    if (listener) co_return;
+    if (attempt_count % 60 == 0) {
+      log_warning("waiting until this machine has host={}: {}", format_host({host}),
+                  listener.error().message);
+    }
+    co_await runtime.sleep_for(1s);
+  }
+}
+
 template <class Service, class Options>
 Task<Status> serve_until_signal(LinuxRuntime& runtime, std::filesystem::path data_directory,
                                 Options options, MonitoringOptions monitoring_options) {
@@ -87,6 +100,9 @@ Status run_node_process(const std::filesystem::path& data_directory,
                         const std::filesystem::path& fast_directory, NodeOptions options,
                         const MonitoringOptions& monitoring) {
   const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create({.coalesces_polls = true});
+  runtime->run_task(wait_for_host(*runtime, options.listen_address.host));
+  if (monitoring.listen_address)
+    runtime->run_task(wait_for_host(*runtime, monitoring.listen_address->host));
   for (TimePoint min_restart_time = runtime->get_time();;) {
     // Its destruction waits for its threads, so no write of a stopped store follows the next start.
     Result<std::unique_ptr<Directory>> opened_fast_directory;

@@ -53,10 +53,12 @@ NODE_ARGUMENTS = ("node", "run", "--name=node", "--rack=rack", "--capacity=64MiB
 def run_failing_daemon(
     cluster: ObservedCluster, directory: Path, mount_script: str, *arguments: str
 ) -> list[str]:
-    """Returns the lines of its log. Its network namespace is empty, so every start fails."""
+    """Returns the lines of its log. No directory is formatted, so the start of a node fails."""
     (directory / "disk").mkdir(parents=True)
     if subprocess.check_output(["stat", "-fc%T", directory], text=True).strip() == "tmpfs":
         pytest.skip(f"every image in directory={directory} is refused, because it is in memory")
+    mount_script += "; /usr/sbin/ip link set lo up"
+    mount_script += f"; /usr/sbin/ip address add {DEPLOYED_HOST} dev lo"
     command = [
         "unshare", "--mount", "--net", "sh", "-ec", f'{mount_script}; echo ready; exec "$@"', "sh",
         str(DODECA_PATH), *arguments, f"--cluster-file={cluster.directory / 'cluster.toml'}",
