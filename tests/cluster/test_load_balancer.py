@@ -96,7 +96,10 @@ def test_request_gets_503_while_no_gateway_is_ready(
         # Until its health checks fail, HAProxy closes the connection.
         with contextlib.suppress(ConnectionError):
             response = HttpClient(balancer).send_request("PUT", f"/{BUCKET}/key", b"value")
-            return response.status == 503 and b"<Code>ServiceUnavailable</Code>" in response.body
+            if response.status == 503 and b"<Code>ServiceUnavailable</Code>" in response.body:
+                # Once a gateway is ready, a further request would get a close without a response.
+                assert response.headers["Connection"] == "close"
+                return True
         return False
 
     with run_haproxy(cluster) as balancer:
