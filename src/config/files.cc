@@ -46,7 +46,10 @@ Result<std::string> read_file(const std::filesystem::path& path, std::size_t max
 }
 
 Result<std::string> read_text_file(const std::filesystem::path& path) {
-  return read_file(path, kMaxTextFileSize);
+  Result<std::string> text = read_file(path, kMaxTextFileSize);
+  if (!text || text->find('\0') == text->npos) return text;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} has null bytes, as UTF-16 does; save it as UTF-8", path.native());
 }
 
 Status create_text_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {

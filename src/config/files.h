@@ -21,7 +21,7 @@ Failure make_errno_error(std::string_view action, std::string_view object);
 
 // Returns an error for a file of more than `max_size` bytes.
 Result<std::string> read_file(const std::filesystem::path& path, std::size_t max_size);
-// The same for at most 16 MiB.
+// The same for at most 16 MiB without a null byte.
 Result<std::string> read_text_file(const std::filesystem::path& path);
 // Returns kAlreadyExists if the file exists. The content is durable after the call, and the name
 // after sync_directory.

@@ -109,6 +109,13 @@ TEST_F(ClusterFileTest, LoadsWhatWasCreated) {
               Not(HasSubstr(file->connection.credentials.secret)));
 }
 
+TEST_F(ClusterFileTest, ErrorNamesTheEncodingOfAUtf16File) {
+  write_file("hosts", std::string("\xff\xfeh\0\n\0", 6));
+  const Result<std::string> text = read_text_file(directory_ / "hosts");
+  ASSERT_FALSE(text);
+  EXPECT_THAT(text.error().message, HasSubstr("UTF-16"));
+}
+
 TEST_F(ClusterFileTest, ChangesNothingIfOneFileExists) {
   write_file(std::string(kAdminFileName), "existing");
   EXPECT_TRUE(has_error_code(create_files(), ErrorCode::kAlreadyExists));
