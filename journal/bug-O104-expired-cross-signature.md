@@ -1,9 +1,17 @@
-# O104: a renewed chain with an expired cross-signature is not loaded
+# O104: a renewed chain with an expired cross-signature was not loaded
 
-**Open. Found by** a model-run tester, on 0.4.0.
+**Found by** a model-run tester, on 0.4.0.
 
-**Symptom.** A running gateway keeps its previous certificate, although clients that trust the new root accept the chain. Only its log says so, and the health stays ok. A restart loads the chain.
+**Symptom.** A running gateway kept its previous certificate, although clients that trust the new root accept the chain. Only its log said so, and the health stayed ok.
 
-**Suspected cause.** `compute_validity` intersects the periods of all certificates in the file, also of those that no client needs. The status gets only the validity of the chain in use, and no refusal.
+**Cause.** `compute_validity` intersected the periods of all certificates in the file, also of those that no client needs. The status got no refusal.
 
-**Test.** `test_chain_with_an_expired_cross_signature_is_loaded` is an expected failure.
+**Fix.** Only the certificates below the first root that the machine trusts count, for the reload and for the status. Each refused reload is in `CERTIFICATE_EXPIRING`, with its reason.
+
+**What no gateway can decide.** If the machine does not trust the root, its expired cross-signature has the same fields as an expired intermediate: an authority's certificate that signs the server's, and is signed by
+an unknown one. Loading the latter would fail every client, whereas a refusal fails none and now raises an alert. So that case is refused, and the message says to remove a cross-signature. Likewise, a renewal that omits a new
+private intermediate has the same bytes as one from a new private root, and is loaded.
+
+**Test.** `test_chain_with_an_expired_cross_signature_is_loaded_or_reported`. Its predecessor, an expected failure, demanded the load without a trusted root; that case now asserts the alert.
+
+**Cost.** A load of a chain with several certificates reads the machine's trust store.

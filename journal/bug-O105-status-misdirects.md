@@ -1,12 +1,14 @@
-# O105: the status and the dashboard misdirect the operator
+# O105: the status and the dashboard misdirected the operator
 
-**Open. Found by** a model-run tester in a browser, on 0.4.0.
+**Found by** a model-run tester in a browser, on 0.4.0.
 
-| How it shows | Suspected cause |
-|---|---|
-| With three nodes that no gateway reaches, the first alert promises a rebuild that never comes, and the nodes are green | `WRITES_AT_RISK` has one remedy and one prediction, whatever makes the pieces unavailable |
-| A leader that is paused for 300 of every 500 ms gets up to 7 healthy nodes named in `NODE_SLOW`, with the advice to replace them | Not examined |
-| An ordinary election shows the page for a lost majority | Not examined |
-| A bucket at its quota is not marked, and unknown usage vanishes without a word | Not examined |
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| With three nodes that no gateway reaches, the first alert promised a rebuild, and the nodes were green | The alerts on pieces had one remedy and one prediction. A node's status lacked its reachability | They refer to `NODE_UNREACHABLE`, and such a node is drawn as down | `test_status_predicts_no_rebuild_of_unreachable_nodes` |
+| A leader that was paused for 300 of every 500 ms got up to 7 healthy nodes named in `NODE_SLOW` | A node's round trip to the leader includes those pauses. A heartbeat that follows a late reply tends to meet the next pause, so the nodes differ | The leader ignores round trips while it pauses for 50 ms per second or more, and in its first 6 s | `PausingLeaderTest` |
+| An election showed the page for a lost majority | The page asked the known leader once | It asks each new leader for up to 4 s | `test_dashboard_shows_no_lost_majority_during_an_election` |
+| A bucket at its quota was not marked, and an unknown usage vanished | The page had no quotas | It marks them, and says that the usage is unknown | `test_usage_follows_every_kind_of_write_and_the_loss_of_owners`, for the mark |
 
-**Test.** `test_status_predicts_no_rebuild_of_unreachable_nodes` is an expected failure. The others have none.
+**Rejected by reasoning.** Subtracting the leader's pauses per second leaves most of a pause that is longer than that. The minimum of the round trips does not help a node whose heartbeats are in phase with the pauses.
+
+**Cost.** Under a pausing leader, a node with a slow link is named only if it misses writes. Without a majority, the page takes 4 s.

@@ -1,12 +1,14 @@
-# O112: nodes stay down if their address appears over 3 minutes after the boot
+# O112: nodes stayed down if their address appeared over 3 minutes after the boot
 
-**Open. Found by** a model-run tester of the package, on 0.4.0, in a virtual machine whose link came up after 240 s: 2 of 2 boots, and 0 of 1 with 100 s.
+**Found by** a model-run tester of the package, on 0.4.0, in a virtual machine whose link came up after 240 s: 2 of 2 boots, and 0 of 1 with 100 s.
 
-**Cause.** A node exits if it cannot bind its address. Ten exits use up `StartLimitBurst`, which exists so that a node with a failing disk stays down.
+**Cause.** A node exited if it could not bind its address. Ten exits use up `StartLimitBurst`, which exists so that a node with a failing disk stays down. Monitors and gateways have no such limit.
 
-**Not built.** The node should wait for its address after it has checked its directories, and log why. `IP_FREEBIND` would hide a mistyped address. `test_unsafe_mounts.py` takes the failed bind as proof that a mount was accepted, and needs another.
+**Fix.** A node waits until it can bind the hosts of its two listeners, and logs why every minute. `IP_FREEBIND` would have hidden a mistyped address.
 
-**Test.** `test_node_waits_for_its_address` is the expected failure.
+**Test.** `test_node_waits_for_its_address`. `test_unsafe_mounts.py` relied on the failed bind, and now gives its namespace the address.
+
+**Cost.** A node with a mistyped address stays active for systemd. `node add` refuses such an address.
 
 ## Leads of the same tester, not reproduced
 

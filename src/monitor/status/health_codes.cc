@@ -53,7 +53,7 @@ constexpr HealthDefinition kDefinitions[] = {
     {kRackDown, "RACK_DOWN", kWarning, "racks with more than half of their nodes down",
      "restore their power or network; rebuilds wait for rack_down_out_timeout"},
     {kNodeDown, "NODE_DOWN", kWarning, "nodes that are down",
-     "restart them, or give up their disks and rebuild now with: dodeca node declare-lost NAME"},
+     "restart them, or rebuild their slots now with: dodeca node declare-lost NAME"},
     {kNodeIsolated, "NODE_ISOLATED", kWarning, "nodes that reach the leader but not their peers",
      "check their network links and firewall rules"},
     {kNodeUnreachable, "NODE_UNREACHABLE", kWarning,
@@ -91,7 +91,7 @@ constexpr HealthDefinition kDefinitions[] = {
      "for good, declare its nodes lost and allow rack sharing",
      "their rebuild starts when a node can receive them"},
     {kRepairStalled, "REPAIR_STALLED", kWarning, "slots that cannot get their missing pieces",
-     "free space on full nodes; start the nodes that are down, or give up their disks with: "
+     "free space on full nodes; start the nodes that are down, or rebuild their slots with: "
      "dodeca node declare-lost NAME; if a group has lost 6 disks, run: dodeca cluster accept-loss"},
     {kDrainStalled, "DRAIN_STALLED", kWarning,
      "draining nodes that hold slots while no rebalance runs", "dodeca rebalance start"},
