@@ -6,6 +6,7 @@
 |---|---|---|---|
 | A DeleteObjects stalled a thread for 28 s | 1,000 quadratic matches without a yield | An evaluation of a policy has 2^20 steps, and denies after that. The batch yields after 4 keys | `PolicyHasNoResultAfterItsLimitOfSteps` |
 | A user with a byte rate held all upload buffers | It kept them while the rate delayed it | It gets a further buffer only while as much stays free as it holds. So do all unsigned writes together | `PacedUploadsLeaveBuffersToOtherClients` |
+| The slow uploads of a client without a rate did too | It had no share | [Every client has one](shares-of-the-buffers.md). A write's short response keeps no buffer | `SlowUploadsWithoutARateLeaveBuffersToOtherClients`, `SlowUploadsOfAKeyOfTheAccountLeaveBuffersToItsOtherKeys` |
 | Unsigned IAM bodies held 76 KiB each | The body was read before the header's signature was parsed | A body above 8 KiB needs the id of a key, and space in a pool of 2 MiB per thread | `test_iam_reads_no_large_body_without_a_key` |
 | IAM ignored the request rate | It bypassed the limiter | It takes a turn | `test_request_rate_applies_to_sts` |
 | 500 concurrent requests made 501 keys; the limits on users had the same race | The count preceded the queue of commands | The leader checks and commits these one at a time | `CatalogLimitsTest` |
@@ -20,4 +21,4 @@ applies the rule before it proposes, because a rule in the log could never chang
 **Cost.** Changes of users and roles, and IAM's new keys, take one commit each in sequence. A paced user that holds a fifth of the pool uploads without long stripes. A user has at most
 5,000 buckets and 4 MiB of settings. A policy whose patterns need more steps denies the request. The 3,000 handshakes took 6.5 to 9.9 s instead of 6.5 s.
 
-**Open.** A client without a rate can still occupy a gateway, unsigned reads have no share of the buffers, and the handshakes of nodes and monitors no limit. Who knows a key's id can delay IAM requests above 8 KiB.
+**Open.** A client without a rate can still occupy a gateway's CPU and connections, its reads have no share of the buffers, and the handshakes of nodes and monitors no limit. Who knows a key's id can delay IAM requests above 8 KiB.

@@ -20,6 +20,7 @@ namespace {
 constexpr Duration kMinLogInterval = 1s;
 // The buffer of a socket takes this at once.
 constexpr std::size_t kMaxUnreservedBodySize = 4096;
+constexpr std::size_t kMaxIdleShareCount = 1024;
 
 // The query is left out because it can hold a signature.
 std::string_view get_path(const HttpRequest& request) {
@@ -29,7 +30,7 @@ std::string_view get_path(const HttpRequest& request) {
 // Reserves the `size` of a response unless its operation has reserved memory itself.
 bool try_cover_response(OperationContext& context, std::size_t size) {
   if (context.reservation || size <= kMaxUnreservedBodySize) return true;
-  if (!context.buffer_claim.is_active())
+  if (!context.buffer_claim.is_restricted())
     context.reservation = context.memory_budget.try_reserve_for_listing(size);
   return context.reservation.has_value();
 }
@@ -149,7 +150,7 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   // A paced request is slow by design, so it must not count against the concurrency of others.
   const AdmissionController::Ticket ticket(pacer.is_active() ? nullptr : admission);
   QuotaReservation quota(quota_enforcer_ ? &*quota_enforcer_ : nullptr, request.bucket);
-  BufferShare::Claim buffer_claim(find_buffer_share(access.get_principal(), request));
+  BufferShare::Claim buffer_claim = make_buffer_claim(access.get_principal(), record);
   OperationContext context{runtime_,
                            backend_,
                            memory_budget_,
@@ -196,7 +197,8 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
     DODECA_CO_RETURN_IF_ERROR(co_await requester.finish_request());
   }
   // A read keeps its first buffer while its response is paced.
-  if (buffer_claim.is_active() && is_read_method(request.http.method))
+  if (is_read_method(request.http.method) &&
+      !buffer_claim.try_claim_buffer(kInitialReservationSize))
     DODECA_CO_RETURN_IF_ERROR(co_await context.wait_for_buffer_share(kInitialReservationSize));
   S3Result<HttpResponse> response = co_await (*route)->operation(context);
   if (const std::size_t size = response ? get_total_size(response->body) : 0;
@@ -225,7 +227,10 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   DODECA_CO_RETURN_IF_ERROR(access.authorize_result(response));
   if (response && form != nullptr) response = form->convert_response(*response);
   if (response && pacer.is_active()) co_await pacer.pace_response(*response);
-  if (response && context.reservation) response->reservation = std::move(*context.reservation);
+  // The claim ends here, so a write whose client reads no responses must not keep its buffer.
+  if (response && context.reservation &&
+      (is_read || get_total_size(response->body) > kMaxUnreservedBodySize))
+    response->reservation = std::move(*context.reservation);
   co_return response;
 }
 
@@ -272,14 +277,23 @@ AdmissionController* S3Service::find_admission_controller(const S3Request& reque
   return is_small_put || http.method == "DELETE" ? &write_admission_ : nullptr;
 }
 
-// All unsigned writes count as one client.
-std::shared_ptr<BufferShare> S3Service::find_buffer_share(const Principal& principal,
-                                                          const S3Request& request) {
-  const bool is_unsigned_write = principal.is_anonymous() && !is_read_method(request.http.method);
-  if (principal.bytes_per_second == 0 && !is_unsigned_write) return nullptr;
-  std::shared_ptr<BufferShare>& share = buffer_shares_[principal.user];
-  if (!share) share = std::make_shared<BufferShare>(runtime_, memory_budget_);
-  return share;
+// A client is a user, a key of the account or a role. All unsigned writes count as one client.
+BufferShare::Claim S3Service::make_buffer_claim(const Principal& principal,
+                                                const AccessRecord& record) {
+  const bool is_paced = principal.bytes_per_second > 0;
+  if (!is_paced && is_read_method(record.http.method)) return {nullptr, record.exchange, false};
+  const std::string_view client = !principal.user.empty() ? std::string_view(principal.user)
+                                  : principal.is_root()   ? record.access_key_id
+                                                          : std::string_view(principal.name);
+  auto share = buffer_shares_.find(client);
+  if (share == buffer_shares_.end()) {
+    if (buffer_shares_.size() >= kMaxIdleShareCount)
+      std::erase_if(buffer_shares_,
+                    [](const auto& entry) { return entry.second.use_count() == 1; });
+    share = buffer_shares_.emplace(client, std::make_shared<BufferShare>(runtime_, memory_budget_))
+                .first;
+  }
+  return {share->second, record.exchange, is_paced || principal.is_anonymous()};
 }
 
 AccessRecord S3Service::begin_record(const HttpRequest& request, const HttpExchange& exchange) {

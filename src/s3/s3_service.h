@@ -48,8 +48,7 @@ class S3Service final : public HttpHandler {
                               WriteRequester& requester);
   Task<S3Result<Credentials>> authenticate_request(FormUpload* form, AccessRecord& record);
   AdmissionController* find_admission_controller(const S3Request& request);
-  std::shared_ptr<BufferShare> find_buffer_share(const Principal& principal,
-                                                 const S3Request& request);
+  BufferShare::Claim make_buffer_claim(const Principal& principal, const AccessRecord& record);
   AccessRecord begin_record(const HttpRequest& request, const HttpExchange& exchange);
   // Answers, counts and logs a request that could not be parsed.
   HttpResponse reject_request(const AccessRecord& record, const S3Error& error);
@@ -68,7 +67,7 @@ class S3Service final : public HttpHandler {
   std::shared_ptr<AccessLog> access_log_;  // May be null.
   std::shared_ptr<RateLimiter> rate_limiter_ = std::make_shared<RateLimiter>();
   MemoryBudget memory_budget_;
-  std::map<std::string, std::shared_ptr<BufferShare>> buffer_shares_;  // By user.
+  std::map<std::string, std::shared_ptr<BufferShare>, std::less<>> buffer_shares_;  // By client.
   AdmissionController read_admission_ = AdmissionController::create_for_reads();
   AdmissionController write_admission_;
   Authenticator authenticator_{backend_};

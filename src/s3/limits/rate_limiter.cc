@@ -83,6 +83,7 @@ Task<> BytePacer::pace_response(HttpResponse& response) const {
 
 Task<> wait_for_turn(Runtime& runtime, HttpExchange& exchange, TimePoint time) {
   if (time <= runtime.get_time()) co_return;
+  exchange.last_wait_end_time = time;  // A BufferShare takes the wait for progress.
   co_await runtime.sleep_for(time - runtime.get_time());
   exchange.last_wait_end_time = runtime.get_time();
 }

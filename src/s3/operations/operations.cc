@@ -29,7 +29,8 @@ Task<Status> OperationContext::wait_for_leader() const {
 
 Task<S3Status> OperationContext::reserve_memory(std::uint64_t size) {
   reservation = {};
-  if (buffer_claim.is_active()) DODECA_CO_RETURN_IF_ERROR(co_await wait_for_buffer_share(size));
+  if (!buffer_claim.try_claim_buffer(size))
+    DODECA_CO_RETURN_IF_ERROR(co_await wait_for_buffer_share(size));
   Result<MemoryBudget::Reservation> result =
       co_await (is_read_method(request.http.method) ? memory_budget.reserve_for_listing(size)
                                                     : memory_budget.reserve(size));
@@ -38,19 +39,24 @@ Task<S3Status> OperationContext::reserve_memory(std::uint64_t size) {
   co_return check_client_waits();
 }
 
-// As for a rate, the wait is no part of the latency, and the refusal is the client's error.
+// For a restricted client, as for a rate, the wait is no part of the latency, and the refusal is
+// the client's error.
 Task<S3Status> OperationContext::wait_for_buffer_share(std::size_t size) {
-  const TimePoint start_time = runtime.get_time();
   const Status status = co_await buffer_claim.wait_for_buffer(size);
-  if (runtime.get_time() > start_time) exchange.last_wait_end_time = runtime.get_time();
-  record.is_rate_limited = !status;
+  if (buffer_claim.is_restricted()) {
+    exchange.last_wait_end_time = runtime.get_time();
+    record.is_rate_limited = !status;
+  }
   DODECA_CO_RETURN_IF_ERROR(status);
   co_return {};
 }
 
 StripeBuffer OperationContext::reserve_stripe(std::optional<std::uint64_t> blob_size) {
-  StripeBuffer buffer(memory_budget, buffer_claim.allows_stripe() ? blob_size : std::nullopt);
-  buffer_claim.add_stripe(std::min(buffer.get_stripe_size(), blob_size.value_or(0)));
+  std::optional<MemoryBudget::Reservation> margin;
+  if (blob_size > StripeBuffer::kMaxInterleavedSize)
+    margin = memory_budget.try_reserve(buffer_claim.get_stripe_margin());
+  StripeBuffer buffer(memory_budget, margin ? blob_size : std::nullopt);
+  buffer_claim.add_size(buffer.get_reserved_size());
   return buffer;
 }
 

@@ -17,8 +17,6 @@ namespace dodeca::s3 {
 
 // Of one PUT, copy or part.
 inline constexpr std::uint64_t kMaxObjectSize = std::uint64_t{5} << 30;
-// The batches that an ObjectWriter has in flight or is filling, with their parity.
-inline constexpr std::uint64_t kUploadWindowSize = 8 << 20;
 // What a GET or a copy reserves before it knows the size of the object.
 inline constexpr std::uint64_t kInitialReservationSize = 128 * 1024;
 
@@ -50,7 +48,7 @@ struct OperationContext {
   Task<Status> wait_for_leader() const;
   // Replaces `reservation`. The old one is released first, so that waiters cannot deadlock.
   Task<S3Status> reserve_memory(std::uint64_t size);
-  // The first step of reserve_memory. Requires: buffer_claim.is_active().
+  // The step of reserve_memory after a failure of buffer_claim.try_claim_buffer.
   Task<S3Status> wait_for_buffer_share(std::size_t size);
   // Returns the memory for the stripes of an upload, after reserve_memory.
   StripeBuffer reserve_stripe(std::optional<std::uint64_t> blob_size);

@@ -22,12 +22,11 @@ Task<> acquire_permit(Semaphore& semaphore, std::size_t size,
 Task<Result<MemoryPool::Reservation>> MemoryPool::reserve(std::size_t size) {
   std::optional<Reservation> reservation = try_reserve(size);
   if (!reservation) {
-    const TimePoint now = runtime_.get_time();
     Notifier acquired;
     TaskScope scope;
     scope.spawn(acquire_permit(semaphore_, size, reservation, acquired));
-    co_await acquired.wait_until(
-        runtime_, now + (now < overload_end_time_ ? kOverloadWaitTimeout : kWaitTimeout));
+    co_await acquired.wait_until(runtime_,
+                                 compute_deadline(runtime_.get_time(), overload_end_time_));
   }
   if (reservation) co_return std::move(*reservation);
   overload_end_time_ = runtime_.get_time() + kWaitTimeout;

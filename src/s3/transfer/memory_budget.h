@@ -7,6 +7,9 @@
 
 namespace dodeca::s3 {
 
+// The batches that an ObjectWriter has in flight or is filling, with their parity.
+inline constexpr std::uint64_t kUploadWindowSize = 8 << 20;
+
 // Buffer space that requests reserve in the order of their arrival. It must outlive its
 // reservations.
 class MemoryPool {
@@ -19,6 +22,10 @@ class MemoryPool {
 
   MemoryPool(Runtime& runtime, std::size_t capacity_bytes)
       : runtime_(runtime), semaphore_(capacity_bytes) {}
+
+  static TimePoint compute_deadline(TimePoint now, TimePoint overload_end_time) {
+    return now + (now < overload_end_time ? kOverloadWaitTimeout : kWaitTimeout);
+  }
 
   std::optional<Reservation> try_reserve(std::size_t size) { return semaphore_.try_acquire(size); }
   // Returns kOverloaded after the wait timeout.
@@ -36,12 +43,15 @@ class MemoryBudget {
  public:
   using Reservation = MemoryPool::Reservation;
 
+  static constexpr std::size_t kMaxSmallSize = 2 << 20;
+
   MemoryBudget(Runtime& runtime, std::size_t capacity_bytes)
       : read_pool_(runtime, capacity_bytes / 32),
         listing_pool_(runtime, capacity_bytes / 32),
         small_capacity_(capacity_bytes / 16 * 3),
         small_pool_(runtime, small_capacity_),
-        large_pool_(runtime, capacity_bytes / 32 * 11),
+        large_capacity_(capacity_bytes / 32 * 11),
+        large_pool_(runtime, large_capacity_),
         stripe_limit_(runtime, capacity_bytes / 32 * 11 / 8 * 5),
         stripe_capacity_(capacity_bytes / 32 * 11 / 8 * 5),
         block_pool_(runtime, capacity_bytes / 32),
@@ -54,9 +64,6 @@ class MemoryBudget {
   }
   // Whether `size` is reserved in the pool of the large requests.
   static bool is_large(std::size_t size) { return size > kMaxSmallSize; }
-  bool has_free_space(bool is_large, std::size_t size) {
-    return (is_large ? large_pool_ : small_pool_).try_reserve(size).has_value();
-  }
   // A read may use free space of the small requests, but never waits for them: a write keeps its
   // buffer for seconds while the cluster cannot write.
   Task<Result<Reservation>> reserve_for_read(std::size_t size) {
@@ -79,8 +86,8 @@ class MemoryBudget {
   std::optional<std::array<Reservation, 2>> try_reserve_stripe(std::size_t size);
 
  private:
+  friend class BufferShare;
   friend class DownloadWindow;
-  static constexpr std::size_t kMaxSmallSize = 2 << 20;
 
   MemoryPool& select_pool(std::size_t size) { return is_large(size) ? large_pool_ : small_pool_; }
   std::optional<Reservation> try_reserve_or_borrow(MemoryPool& own_pool, std::size_t size);
@@ -90,7 +97,10 @@ class MemoryBudget {
   MemoryPool listing_pool_;
   std::size_t small_capacity_;
   MemoryPool small_pool_;
+  std::size_t small_claimed_size_ = 0;  // By all instances of BufferShare.
+  std::size_t large_capacity_;
   MemoryPool large_pool_;
+  std::size_t large_claimed_size_ = 0;
   MemoryPool stripe_limit_;  // Counts the part of `large_pool_` that stripes occupy.
   std::size_t stripe_capacity_;
   MemoryPool block_pool_;

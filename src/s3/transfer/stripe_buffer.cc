@@ -23,6 +23,7 @@ StripeBuffer::StripeBuffer(MemoryBudget& budget, std::optional<std::uint64_t> bl
     reservations_ = budget.try_reserve_stripe(size + kMaxHashBacklog);
     if (!reservations_) continue;
     layout_ = layout;
+    reserved_size_ = size + kMaxHashBacklog;
     return;
   }
 }

@@ -16,6 +16,7 @@ class StripeBuffer {
 
   // Returns 0 for layout 0. Otherwise the buffer also covers kMaxHashBacklog.
   std::uint64_t get_stripe_size() const;
+  std::size_t get_reserved_size() const { return reserved_size_; }
   // Requires: nothing was appended to `writer`.
   void select_layout(ObjectWriter& writer) const {
     if (layout_ != BlobLayout{}) writer.select_layout(layout_, blob_size_);
@@ -24,6 +25,7 @@ class StripeBuffer {
  private:
   std::uint64_t blob_size_;
   BlobLayout layout_{};
+  std::size_t reserved_size_ = 0;
   std::optional<std::array<MemoryBudget::Reservation, 2>> reservations_;
 };
 

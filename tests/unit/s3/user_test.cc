@@ -2,7 +2,6 @@
 
 #include "gateway_fixture.h"
 #include "map/identity_change.h"
-#include "support/known_bug.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -107,8 +106,44 @@ TEST_F(UserTest, SlowUploadsWithoutARateLeaveBuffersToOtherClients) {
   refresh_map();
   const std::string body = start_stalled_uploads();
   const TimePoint start_time = simulator_.get_time();
-  const bool is_stored = get_outcome({"PUT", "/bucket/other", {}, body}) == "200";
-  EXPECT_KNOWN_BUG("S105", is_stored && simulator_.get_time() - start_time < 1s);
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/other", {}, body}), "200");
+  EXPECT_LT(simulator_.get_time() - start_time, 1s);
+}
+
+TEST_F(UserTest, SlowUploadsOfAKeyOfTheAccountLeaveBuffersToItsOtherKeys) {
+  backend_.committed_map.access_keys["ANN"] = {.secret = kSecretKey};
+  refresh_map();
+  const std::string body = start_stalled_uploads();
+  const TimePoint start_time = simulator_.get_time();
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/other", {}, body}), "200");
+  EXPECT_LT(simulator_.get_time() - start_time, 1s);
+}
+
+TEST_F(UserTest, PacedUploadsWaitForEachOtherWhileTheyMakeProgress) {
+  backend_.committed_map.identities["user/ann"].limits[kByteRateLimit] = 160 << 10;
+  refresh_map();
+  const std::string body = start_stalled_uploads();
+  const TimePoint start_time = simulator_.get_time();
+  for (TestConnection& connection : connections_) ASSERT_TRUE(connection.send_bytes(body));
+  for (TestConnection& connection : connections_)
+    EXPECT_EQ(connection.read_response().get_outcome(), "200");
+  EXPECT_GT(simulator_.get_time() - start_time, 6 * MemoryPool::kWaitTimeout);
+}
+
+TEST_F(UserTest, OnlyTheFirstWaitersOfASlowClientWaitLongerAndNotWithoutEnd) {
+  refresh_map();
+  start_stalled_uploads();
+  start_stalled_uploads();
+  const auto count_refusals_after = [&](Duration duration) {
+    for (; duration > 0s; duration -= 1s) {
+      EXPECT_TRUE(connections_.front().send_bytes(std::string(kMinBytesPerSecond, 'a')));
+      simulator_.run_for(1s);
+    }
+    return service_.get_traffic_meter().select_statistics(RequestClass::kWrite).server_error_count;
+  };
+  const std::size_t waiter_count = connections_.size() - 3;
+  EXPECT_EQ(count_refusals_after(30s), waiter_count - BufferShare::kMaxLongWaitCount);
+  EXPECT_EQ(count_refusals_after(20s), waiter_count);
 }
 
 TEST_F(UserTest, ConditionsOfAPartAndACompletionHaveTheValuesOfTheirUpload) {

@@ -85,9 +85,9 @@ Task<S3Status> reserve_copy_buffers(OperationContext& context, ObjectReader& rea
   const auto [begin, end] = reader.get_interval();
   const std::uint64_t size =
       std::min(end - begin, kMaxReaderBufferSize) + get_upload_window_size(end - begin);
-  if (auto reservation = context.buffer_claim.is_active()
-                             ? std::nullopt
-                             : context.memory_budget.try_reserve(size)) {
+  if (auto reservation = context.buffer_claim.try_claim_buffer(size)
+                             ? context.memory_budget.try_reserve(size)
+                             : std::nullopt) {
     context.reservation = std::move(*reservation);
     co_return {};
   }
