@@ -19,5 +19,8 @@ and each further thread can add at most the free part once more. An exact bound 
 **Cost.** Nothing without a quota. Near one, a write takes one more read, an upload two, and may wait for up to 3.5 s. A client that deletes and writes
 near a quota gets its free part about once per 2.5 s and thread (calculated). A revision without an effect takes the round of a link.
 
+**While the usage was unknown,** a failed request for a report still ended the thread's count of its own writes, so it could add the free part again every 2 s. We found that by reading.
+The writes now count until a report arrives, and `WritesFillTheQuotaOnlyOnceWhileTheUsageIsUnknown` fails without that. A thread that has written the free part meanwhile answers `SlowDown`, even if objects were deleted.
+
 **A fault of the first fix.** A second tester found that overwrites starved a new key in a nearly empty bucket: `put-object` of 24 MiB failed in 2 of 2 runs. An overwrite that fitted reserved its whole size without reading its key, and so took whatever a report freed.
 While a write waits, the others now read their key and reserve only what they add. `QuotaTest.OverwritesDoNotStarveANewKey` fails without that.

@@ -44,6 +44,11 @@ void QuotaEnforcer::Ledger::apply_report(const BucketUsage* usage, TimePoint req
   }
 }
 
+void QuotaEnforcer::Ledger::merge_finished_writes() {
+  for (; finished_writes.size() > 1; finished_writes.pop_front())
+    finished_writes[1].second += finished_writes[0].second;
+}
+
 std::vector<QuotaEnforcer::Quota> QuotaEnforcer::find_quotas(const std::string& bucket) {
   std::vector<Quota> quotas;
   const auto add_quota = [&](std::string_view kind, std::string_view name, const Limits& limits) {
@@ -83,7 +88,13 @@ Task<> QuotaEnforcer::fetch_usage(std::string bucket, std::shared_ptr<Fetch> fet
     for (const auto& [name, usage] : report->users)
       get_entry(ledgers_, "user=" + name)->apply_report(&usage, start_time);
   }
-  for (const Quota& quota : find_quotas(bucket)) quota.ledger->apply_report(nullptr, start_time);
+  for (const Quota& quota : find_quotas(bucket)) {
+    if (report) {
+      quota.ledger->apply_report(nullptr, start_time);
+    } else {
+      quota.ledger->merge_finished_writes();
+    }
+  }
   // After a failure, writes do not wait for the next attempt either.
   fetch->request_time = report ? start_time : runtime_.get_time();
   fetch->is_running = false;
@@ -147,8 +158,10 @@ Task<S3Status> QuotaReservation::reserve_growth(ObjectKey key, BucketUsage growt
     }
     if (runtime.get_time() >= deadline) {
       cancel();
-      co_return make_s3_error(kSlowDown, "other writes have reserved the free quota of bucket={}",
-                              bucket_);
+      co_return make_s3_error(
+          kSlowDown,
+          "writes that no usage report includes yet have reserved the free quota of bucket={}",
+          bucket_);
     }
     waiter_token = exceeded_quota->ledger->waiter_token;
     co_await runtime.sleep_for(kReportPollInterval);

@@ -26,6 +26,8 @@ class QuotaEnforcer {
   struct Ledger {
     // Without `usage`, the last reported one stays.
     void apply_report(const BucketUsage* usage, TimePoint request_time);
+    // After a failed request for a report. The writes stay pending, in bounded memory.
+    void merge_finished_writes();
 
     BucketUsage reported_usage;
     TimePoint report_time = TimePoint::min();

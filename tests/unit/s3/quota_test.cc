@@ -42,10 +42,12 @@ class QuotaTest : public ManyConnectionsFixture {
   }
 
   const Headers copy_headers_{{"x-amz-copy-source", "source/key"}};
+  bool is_usage_known_ = true;
 
  private:
   BucketId get_bucket_id() const { return backend_.committed_map.buckets.at("bucket").id; }
   Task<Result<UsageReport>> report_usage() {
+    if (!is_usage_known_) co_return make_error(ErrorCode::kUnavailable, "no leader");
     if (server_process_.get_time() >= report_time_ + kUsageInterval) {
       report_time_ = server_process_.get_time();
       BucketUsage& usage = report_.buckets["bucket"] = {};
@@ -82,6 +84,22 @@ TEST_F(QuotaTest, WritesBetweenTwoReportsFillTheQuotaExactly) {
   for (TestConnection& connection : connections_)
     ++counts[connection.read_response().get_outcome()];
   EXPECT_EQ(counts, (std::map<std::string, int>{{"200", 3}, {kExceeded, 17}}));
+}
+
+TEST_F(QuotaTest, WritesFillTheQuotaOnlyOnceWhileTheUsageIsUnknown) {
+  set_quota(kSizeLimit, 120);
+  is_usage_known_ = false;
+  const std::string body(40, 'a');
+  for (int index = 0; index < 6; ++index) {
+    EXPECT_EQ(get_outcome({"PUT", fmt::format("/bucket/{}", index), {}, body}),
+              index < 3 ? "200" : "503 SlowDown");
+    simulator_.run_for(5s);
+  }
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/0", {}, body}), "200");
+  is_usage_known_ = true;
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket/0"}), "204");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/new", {}, body}), "200");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/other", {}, body}), kExceeded);
 }
 
 TEST_F(QuotaTest, OverwritesDoNotStarveANewKey) {
