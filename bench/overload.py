@@ -3,6 +3,7 @@
 import argparse
 import dataclasses
 import statistics
+import time
 
 from harness.benchmark import (
     create_argument_parser,
@@ -11,7 +12,7 @@ from harness.benchmark import (
     run_and_exit,
     start_benchmark_cluster,
 )
-from harness.cluster import JsonObject, LocalCluster
+from harness.cluster import JsonObject, LocalCluster, wait_until
 from harness.load import LoadOptions, start_load
 
 
@@ -45,6 +46,9 @@ def run_benchmark() -> int:
             f"--connections={arguments.connections}",
             f"--duration={arguments.duration}",
         )
+        end_time = time.monotonic()
+        wait_until(cluster.has_all_pieces, "every group has 12 pieces")
+        catch_up_duration_s = time.monotonic() - end_time
         down_events = cluster.query_json("events", "--code=NODE_DOWN")["events"]
     # The gateways refuse requests only after some seconds of overload.
     seconds = overload["timeline"][arguments.duration // 2:arguments.duration]
@@ -54,6 +58,7 @@ def run_benchmark() -> int:
     print(f"Second half of the overload: {goodput:.0f} requests/s, {goodput / peak_rate:.0%} of the"
           f" peak; median response after {median_ms:.0f} ms, refusals included")
     print(f"Errors by kind: {overload['total']['errors']}; nodes marked down: {len(down_events)}")
+    print(f"Every group had 12 pieces {catch_up_duration_s:.0f} s after the load's end")
     return 1 if overload["wrong"] or overload["stale"] or down_events else 0
 
 
