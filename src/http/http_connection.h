@@ -37,6 +37,7 @@ class HttpConnection : private HttpExchange {
   Task<HttpResult<Buffer>> read_next() override;
   Address get_remote_address() const override { return stream_->get_remote_address(); }
   std::string_view get_proxied_host() const override { return stream_->proxied_host; }
+  bool is_proxied_from_tls() const override { return stream_->is_proxied_from_tls; }
   Duration get_input_age() const override { return read_delays_.get_input_age(); }
   Duration get_max_read_delay() const override {
     return read_delays_.get_max_read_delay(parser_.has_input());

@@ -100,6 +100,7 @@ class HttpExchange : public RequestBody {
   virtual Address get_remote_address() const = 0;
   // See the members of Stream.
   virtual std::string_view get_proxied_host() const = 0;
+  virtual bool is_proxied_from_tls() const = 0;
   virtual Duration get_hang_up_age() const = 0;
   virtual bool detect_hang_up() = 0;
   // See ReadDelayTracker. Both require that the request's last byte has been read.

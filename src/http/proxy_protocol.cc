@@ -39,6 +39,20 @@ Result<ProxyHeader> parse_version1(std::string_view bytes) {
   return ProxyHeader{0, client};
 }
 
+// Each field has a type, a length of 2 bytes and a value.
+bool has_tls_field(std::string_view fields) {
+  constexpr std::uint8_t kSslType = 0x20;
+  constexpr std::uint8_t kClientSslFlag = 0x01;
+  const auto get_byte = [&](std::size_t index) { return static_cast<std::uint8_t>(fields[index]); };
+  while (fields.size() > 3) {
+    const std::size_t size = 3 + 256 * std::size_t{get_byte(1)} + get_byte(2);
+    if (size > fields.size()) break;
+    if (get_byte(0) == kSslType) return size > 3 && (get_byte(3) & kClientSslFlag) != 0;
+    fields.remove_prefix(size);
+  }
+  return false;
+}
+
 Result<ProxyHeader> parse_version2(std::string_view bytes) {
   constexpr std::uint8_t kLocalCommand = 0x20;
   constexpr std::uint8_t kProxyCommand = 0x21;
@@ -53,11 +67,12 @@ Result<ProxyHeader> parse_version2(std::string_view bytes) {
     return ProxyHeader();
   // The source address is followed by that of the destination, and two ports.
   const std::size_t address_size = get_byte(13) == kTcp4 ? 4 : 16;
-  if (size < kVersion2PrefixSize + 2 * address_size + 4) return make_header_error();
+  const std::size_t fields_offset = kVersion2PrefixSize + 2 * address_size + 4;
+  if (size < fields_offset) return make_header_error();
   IpAddress client = make_ip_address({});
   std::memcpy(&client.bytes[client.bytes.size() - address_size], &bytes[kVersion2PrefixSize],
               address_size);
-  return ProxyHeader{0, client};
+  return ProxyHeader{0, client, has_tls_field(bytes.substr(fields_offset, size - fields_offset))};
 }
 
 // The headers are read concurrently, so that a slow one delays no other connection.
@@ -117,6 +132,7 @@ class ProxyListener final : public Listener {
       const Result<ProxyHeader> header = parse_proxy_header(bytes);
       DODECA_CO_RETURN_IF_ERROR(header);
       if (header->client) stream.proxied_host = format_ip_address(*header->client);
+      stream.is_proxied_from_tls = header->is_from_tls;
       if (header->missing_size == 0) co_return {};
       const Buffer destination = Buffer::allocate(header->missing_size);
       const Result<Buffer> input = co_await stream.read_into(

@@ -76,6 +76,7 @@ class Stream {
 
   // The IP address of the client for which the peer, a proxy, has opened the stream. May be empty.
   std::string proxied_host;
+  bool is_proxied_from_tls = false;  // That proxy has ended the client's TLS.
 };
 
 class Listener {

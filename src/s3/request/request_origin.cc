@@ -27,7 +27,7 @@ RequestOrigin find_request_origin(const HttpRequest& request, const HttpExchange
   const std::string_view proxied_host = exchange.get_proxied_host();
   RequestOrigin origin{proxied_host.empty() ? make_ip_address(exchange.get_remote_address())
                                             : parse_ip_address(proxied_host).value(),
-                       options.is_encrypted};
+                       options.is_encrypted || exchange.is_proxied_from_tls()};
   if (!contains_address(options.forwarding_proxies, origin.address)) return origin;
   if (std::optional<std::string_view> schemes = request.find_header("x-forwarded-proto"))
     origin.is_encrypted = is_equal_ignoring_case(take_last_entry(*schemes), "https");

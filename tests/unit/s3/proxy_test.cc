@@ -11,7 +11,8 @@ std::string read_header(std::string_view bytes) {
     if (!header) return "error";
     if (header->missing_size == 0) {
       EXPECT_EQ(size, bytes.size());
-      return header->client ? format_ip_address(*header->client) : "none";
+      if (!header->client) return "none";
+      return format_ip_address(*header->client) + (header->is_from_tls ? " tls" : "");
     }
     size += header->missing_size;
   }
@@ -35,6 +36,10 @@ TEST(ProxyProtocolTest, ReadsExactlyTheHeader) {
       {make_version2_header("2111000fc00002010a000002138801bb040000"), "192.0.2.1"},
       {make_version2_header("2121002420010db8" + std::string(23, '0') + "1" + std::string(40, '0')),
        "2001:db8::1"},
+      {make_version2_header("21110018c00002010a000002138801bb040001202000050100000000"),
+       "192.0.2.1 tls"},
+      {make_version2_header("21110014c00002010a000002138801bb2000050000000000"), "192.0.2.1"},
+      {make_version2_header("21110010c00002010a000002138801bb20000501"), "192.0.2.1"},
       {make_version2_header("20000000"), "none"},
       {make_version2_header("21210004c0000201"), "error"},
       {make_version2_header("31110000"), "error"}};
