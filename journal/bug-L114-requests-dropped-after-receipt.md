@@ -22,6 +22,14 @@ and now asserts the ordinary deadline. The tester's scripts store all segments i
 Behind an HTTP proxy with persistent connections, the response to each write of ffmpeg is 100 ms later. ffmpeg repeats the upload after which it sees the end of the output, which can add a version.
 An error after the last byte still cannot reach it.
 
+## A stop between two segments
+
+**Found by** a later model-run tester: with segments of 8 s and a `drain_delay` of 5 s, each of 21 streams on a stopping gateway lost one, and 14 exited 0.
+The stop closed the idle connection. After its next upload, ffmpeg read the previous response instead of the end, and took the upload for sent.
+
+A stop now only ends the output of such a connection, and serves it until the client closes. `StopServesAnIdleClientUntilItCloses` fails without that.
+A stream so delays a stop by up to two segments, and a silent client by the idle timeout of 120 s. By reading, that timeout loses an upload in the same way if two are over 120 s apart.
+
 ## Still open: uploads on separate connections
 
 Without `-http_persistent`, ffmpeg sends each revision of a playlist on a new connection, a few milliseconds apart. With gateways that are suspended for up to 40 ms, an earlier one replaced the last in 40 of 150 runs.

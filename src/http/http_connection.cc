@@ -177,7 +177,8 @@ Task<bool> HttpConnection::serve_request(const HttpResult<HttpRequest>& request)
   is_processing_request_ = true;
   HttpResponse response = co_await handler_.handle_request(*request, *this);
   is_processing_request_ &= response.status < 400 && request->method != "OPTIONS";
-  if (!early_body_size_ && is_response_ignored(*request))
+  has_ignored_response_ = !early_body_size_ && is_response_ignored(*request);
+  if (has_ignored_response_)
     co_return co_await finish_unawaited_request(*request, std::move(response));
   if (!parser_.is_body_complete() &&
       (is_continue_pending_ || request->content_length.value_or(UINT64_MAX) > kMaxDiscardedSize)) {
@@ -235,6 +236,13 @@ Task<bool> HttpConnection::finish_unawaited_request(const HttpRequest& request,
 void HttpConnection::disable_keep_alive() {
   is_keep_alive_ = false;
   if (is_pipeline_empty_) stream_->close_output();
+}
+
+bool HttpConnection::try_end_output() {
+  if (!has_ignored_response_) return false;
+  withholds_responses_ = true;
+  stream_->close_output();
+  return true;
 }
 
 // The end of the output makes the client reconnect. Requests that are still queued here could then

@@ -29,6 +29,9 @@ class HttpConnection : private HttpExchange {
   // A client that gets no responses gets the end of the output instead, once none of its
   // requests is queued.
   void disable_keep_alive();
+  // For an idle connection whose client reads no responses, and so would lose its next request to a
+  // close. Ends the output, and returns true: the caller must serve it until the client closes.
+  bool try_end_output();
   // False while the connection only waits for its client, as after a rejected request.
   bool is_processing_request() const { return is_processing_request_; }
   bool has_partial_request() const { return parser_.has_input(); }
@@ -75,6 +78,7 @@ class HttpConnection : private HttpExchange {
   ReadDelayTracker read_delays_{runtime_, *stream_};
   bool is_keep_alive_ = true;
   bool has_announced_keep_alive_ = false;  // In the header of the last response.
+  bool has_ignored_response_ = false;      // That of the last request.
   // No response may follow, because the client reads none. Its requests are still served.
   bool withholds_responses_ = false;
   bool is_pipeline_empty_ = false;  // Such a client has been silent for kPipeliningTimeout.

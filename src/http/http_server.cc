@@ -54,7 +54,7 @@ void HttpServer::close_inactive_sessions() {
   std::vector<Session*> sessions;
   for (Session& session : idle_sessions_) {
     if (session.idle_start_time <= now - kMinIdleTimeAtStop &&
-        !session.connection.has_partial_request())
+        !session.connection.has_partial_request() && !session.connection.try_end_output())
       sessions.push_back(&session);
   }
   for (Session* session : sessions) session->close();

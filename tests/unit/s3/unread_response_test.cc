@@ -60,6 +60,29 @@ TEST_F(UnreadResponseTest, DrainEndsTheOutputAndServesTheRequestsThatFollow) {
   expect_uploads(4);
 }
 
+// The client notices a close only after a further upload, and after its unread response.
+TEST_F(UnreadResponseTest, StopServesAnIdleClientUntilItCloses) {
+  std::vector<TestConnection> connections;
+  for (const std::string& bytes : {format_upload(0), format_upload(1) + format_upload(2)})
+    ASSERT_TRUE(connections.emplace_back(open_connection()).send_bytes(bytes));
+  simulator_.run_for(1s);
+  server_process_.spawn(server_.stop(1h));
+  for (int index = 3; index < 7; ++index) {
+    simulator_.run_for(8s);
+    ASSERT_TRUE(connections[index % 2].send_bytes(format_upload(index)));
+  }
+  EXPECT_EQ(connections[0].read_response().status, 200);
+  EXPECT_TRUE(connections[0].wait_for_close());
+  connections.pop_back();
+  simulator_.run_for(1s);
+  EXPECT_EQ(server_.get_connection_count(), 1);
+  simulator_.run_for(kIdleTimeout);
+  EXPECT_EQ(server_.get_connection_count(), 0);
+  const HttpServer next_server(server_process_, *server_process_.get_network().listen(address_, {}),
+                               service_, kMaxConnectionCount);
+  expect_uploads(7);
+}
+
 // After its reconnection, the client would write beside its queued requests.
 TEST_F(UnreadResponseTest, DrainKeepsTheOutputOpenWhileRequestsArrive) {
   TestConnection connection = open_connection();
