@@ -8,6 +8,7 @@
 #include "node/copies/copy_service.h"
 #include "node/disk_ownership.h"
 #include "node/feature_upgrade.h"
+#include "node/gateway_stall_tracker.h"
 #include "node/history_admission.h"
 #include "node/index_rebuild.h"
 #include "node/lifecycle/lifecycle_runner.h"
@@ -40,17 +41,13 @@ Task<Status> seed_map_archive(Directory& data_directory, Directory& fast_directo
   co_return co_await replace_file(fast_directory, MapArchive::kFileName, {*content});
 }
 
-// A PingRequest of a peer decodes as one without padding.
-Task<Result<GatewayPingRequest::Response>> answer_ping(GatewayPingRequest request) {
-  co_return GatewayPingRequest::Response{std::move(request.padding)};
-}
-
 class StorageNodeImplementation : public StorageNode {
  public:
   StorageNodeImplementation(Runtime& runtime, const std::vector<Directory*>& directories,
                             std::unique_ptr<Store> store, std::unique_ptr<RpcServer> server,
                             const NodeOptions& options, std::string_view archive_content,
-                            std::shared_ptr<std::uint64_t> reserved_fast_bytes)
+                            std::shared_ptr<std::uint64_t> reserved_fast_bytes,
+                            std::shared_ptr<GatewayStallTracker> gateway_stalls)
       : store_(std::move(store)),
         server_(std::move(server)),
         connection_(runtime, make_connection_options(options)),
@@ -89,7 +86,13 @@ class StorageNodeImplementation : public StorageNode {
     server_->register_handler<GetMapRequest>(tasks_, [this](GetMapRequest request) {
       return connection_.get_map_history().serve_request(request);
     });
-    server_->register_handler<GatewayPingRequest>(tasks_, answer_ping);
+    // A PingRequest of a peer decodes as one without padding and process id.
+    server_->register_inline_handler<GatewayPingRequest>(
+        [gateway_stalls = std::move(gateway_stalls)](
+            GatewayPingRequest request, Responder<GatewayPingRequest::Response> responder) {
+          gateway_stalls->record_ping(request, responder.get_session());
+          responder.send_reply(GatewayPingRequest::Response{std::move(request.padding)});
+        });
     server_->register_inline_handler<CountBucketUsageRequest>(
         [this](const CountBucketUsageRequest& request, Responder<BucketUsages> responder) {
           responder.send_reply(store_->sum_bucket_usage(request.groups));
@@ -212,6 +215,7 @@ Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
       DODECA_CO_RETURN_IF_ERROR(co_await check_disk_owner(*checked, options.name));
   }
   const auto reserved_fast_bytes = std::make_shared<std::uint64_t>();
+  const auto gateway_stalls = std::make_shared<GatewayStallTracker>(runtime);
   const StoreOptions store_options{
       options.credentials.cluster_id,
       options.capacity_bytes,
@@ -222,7 +226,8 @@ Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
       options.fast_capacity_bytes,
       [&] { return confirm_redundancy(runtime, directories, options); },
       /*keeps_unrenewed_blobs=*/true,
-      reserved_fast_bytes};
+      reserved_fast_bytes,
+      std::bind_front(&GatewayStallTracker::measure_stall, gateway_stalls)};
   auto store = co_await Store::open(runtime, directory, store_options);
   if (!store && is_index_unreadable(store.error())) {
     if (const Status status = co_await request_index_rebuild(runtime, *directories.back(), options);
@@ -243,9 +248,9 @@ Task<Result<std::unique_ptr<StorageNode>>> StorageNode::start(Runtime& runtime,
   DODECA_CO_RETURN_IF_ERROR(archive);
   auto server = RpcServer::create(runtime, options.credentials, options.listen_address);
   DODECA_CO_RETURN_IF_ERROR(server);
-  co_return std::make_unique<StorageNodeImplementation>(runtime, directories, std::move(*store),
-                                                        std::move(*server), options,
-                                                        archive->get_view(), reserved_fast_bytes);
+  co_return std::make_unique<StorageNodeImplementation>(
+      runtime, directories, std::move(*store), std::move(*server), options, archive->get_view(),
+      reserved_fast_bytes, gateway_stalls);
 }
 
 }  // namespace dodeca

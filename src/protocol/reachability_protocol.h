@@ -22,6 +22,9 @@ struct GatewayPingRequest {
   };
 
   std::string padding;
+  std::uint64_t process_id = 0;  // Of the gateway. 0 if it does not ping regularly.
+  std::string gateway_name;
+  Duration ping_interval{};  // The longest time until its next ping of this node.
 };
 
 // The placement groups in which a gateway reaches too few owners. Lower is better.

@@ -30,6 +30,8 @@ class UntypedResponder {
 
   // Requires: no reply has been sent.
   void send_error(const Error& error);
+  // Of the request's connection. Requires: no reply has been sent.
+  std::weak_ptr<const ServerSession> get_session() const { return session_; }
 
  protected:
   // Returns the destination of a response of this size, which the caller must write at once.

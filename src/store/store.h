@@ -53,6 +53,9 @@ struct StoreOptions {
   bool keeps_unrenewed_blobs = false;
   // If not null, small blocks leave the fast directory as if it had this many more live bytes.
   std::shared_ptr<const std::uint64_t> reserved_fast_bytes;
+  // Returns how long a reader has been unable to renew its blobs. That time does not count toward
+  // blob_retention while the store is under 7/8 full.
+  std::function<Duration()> measure_reader_stall = [] { return Duration(); };
 };
 
 // The reserve of a smaller fast directory could not hold a compaction.

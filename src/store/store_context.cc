@@ -65,7 +65,12 @@ StoreContext::StoreContext(Runtime& store_runtime, const StoreLayout& layout,
       directory(layout.get_log_directory()),
       files(layout, options.confirm_redundancy),
       tables(std::move(index), layout.log_disk_id, options, failure),
-      retained_blobs(runtime, options.blob_retention, [this] { request_reclamation(); }),
+      retained_blobs(
+          runtime, options.blob_retention, [this] { request_reclamation(); },
+          [this, measure_stall = options.measure_reader_stall] {
+            const std::uint64_t limit = get_total_budget().get_limit(SpaceClass::kClientBlocks);
+            return get_used_bytes() < limit / 8 * 7 ? measure_stall() : Duration();
+          }),
       keeps_unrenewed_blobs(options.keeps_unrenewed_blobs),
       applier(tables, retained_blobs, failure),
       budget(

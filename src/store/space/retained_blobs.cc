@@ -87,7 +87,9 @@ std::vector<RetainedBlobs::Key> RetainedBlobs::list_keys(bool includes_unrenewed
 
 std::vector<BlobId> RetainedBlobs::list_needed_blobs(GroupId group, bool includes_unrenewed) {
   // A download renews four times per retention period.
-  const TimePoint min_deadline = runtime_.get_time() + retention_ / 2;
+  const Duration stall = measure_stall_();
+  const TimePoint min_deadline = runtime_.get_time() + retention_ / 2 - stall;
+  includes_unrenewed |= stall > Duration();
   std::vector<BlobId> ids;
   std::vector<BlobId> unrenewed_ids;
   for (const auto& entry : blobs_) {
@@ -108,7 +110,9 @@ std::uint64_t RetainedBlobs::get_pinned_bytes(SegmentId segment) const {
 }
 
 void RetainedBlobs::release_expired_blobs() {
-  while (!blobs_.is_empty() && blobs_.get_oldest().value.deadline <= runtime_.get_time()) {
+  const TimePoint now = runtime_.get_time();
+  const Duration stall = measure_stall_();
+  while (!blobs_.is_empty() && blobs_.get_oldest().value.deadline + stall <= now) {
     blobs_.erase_value(blobs_.get_oldest().key);
   }
   schedule_expiry();
@@ -117,8 +121,8 @@ void RetainedBlobs::release_expired_blobs() {
 
 void RetainedBlobs::schedule_expiry() {
   if (blobs_.is_empty() || timer_.is_pending()) return;
-  runtime_.start_timer(timer_, blobs_.get_oldest().value.deadline + kExpiryDelay,
-                       [this] { release_expired_blobs(); });
+  const TimePoint expiry_time = std::max(blobs_.get_oldest().value.deadline, runtime_.get_time());
+  runtime_.start_timer(timer_, expiry_time + kExpiryDelay, [this] { release_expired_blobs(); });
 }
 
 }  // namespace dodeca::store

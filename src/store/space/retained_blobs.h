@@ -35,9 +35,14 @@ class RetainedBlobs {
  public:
   using Key = std::pair<GroupId, BlobId>;
 
-  // `on_expiry` runs after a timer has released blobs.
-  RetainedBlobs(Runtime& runtime, Duration retention, std::function<void()> on_expiry)
-      : runtime_(runtime), retention_(retention), on_expiry_(std::move(on_expiry)) {}
+  // `on_expiry` runs after a timer has released blobs. The result of `measure_stall` extends every
+  // retention.
+  RetainedBlobs(Runtime& runtime, Duration retention, std::function<void()> on_expiry,
+                std::function<Duration()> measure_stall)
+      : runtime_(runtime),
+        retention_(retention),
+        on_expiry_(std::move(on_expiry)),
+        measure_stall_(std::move(measure_stall)) {}
 
   void retain_blob(GroupId group, const BlobId& blob, ExtentList extents);
   // Restarts the retention of the blob. Returns null if it is not retained.
@@ -51,8 +56,8 @@ class RetainedBlobs {
   // Returns whether there was one.
   bool release_tiny_blobs();
   std::vector<Key> list_keys(bool includes_unrenewed);
-  // Returns the renewed blobs of `group`. With `includes_unrenewed`, they are followed by those
-  // whose first renewal may still come.
+  // Returns the renewed blobs of `group`. With `includes_unrenewed`, or during a stall, they are
+  // followed by those whose first renewal may still come.
   std::vector<BlobId> list_needed_blobs(GroupId group, bool includes_unrenewed);
 
   PinnedExtents pin_extents(ExtentList extents) { return {pinned_bytes_, std::move(extents)}; }
@@ -74,6 +79,7 @@ class RetainedBlobs {
   Runtime& runtime_;
   const Duration retention_;
   std::function<void()> on_expiry_;
+  std::function<Duration()> measure_stall_;
   std::shared_ptr<PinnedBytes> pinned_bytes_ = std::make_shared<PinnedBytes>();
   LruMap<Key, RetainedBlob> blobs_{kMaxBlobCount};  // The oldest has the earliest deadline.
   bool may_have_tiny_blobs_ = false;
