@@ -2,6 +2,7 @@
 
 #include "common/prefetch.h"
 #include "common/rare_path.h"
+#include "node/services/lost_version_link.h"
 #include "node/services/multipart_service.h"
 #include "node/services/request_validation.h"
 #include "node/services/stalled_write_lookup.h"
@@ -247,8 +248,14 @@ Task<> WriteService::repair_for_writer(PendingWrite write) {
   const ShardId id = write.header.shard;
   WriteRecord& record = *write.record_to_repair;
   if (has_linked_blobs(record)) {
-    const std::optional<RepairOutcome> outcome = co_await repair_linked_blobs(
-        node_.connection.get_runtime(), node_.store, repairer_, id, std::move(record));
+    std::optional<RepairOutcome> outcome = co_await repair_linked_blobs(
+        node_.connection.get_runtime(), node_.store, repairer_, id, record);
+    if (outcome == RepairOutcome::kBlobLost && co_await node_.store.run_lookups([&] {
+          return repeats_stored_version(node_.store, id, record);
+        }) == true) {
+      count_rare_path("owner accepts a link or revision of a lost version");
+      outcome.reset();
+    }
     write.response.has_pieces = !outcome;
     write.response.repair_outcome = outcome.value_or(RepairOutcome::kNoProgress);
   } else {

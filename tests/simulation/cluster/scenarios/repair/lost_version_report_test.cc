@@ -7,7 +7,6 @@
 #include "record/tail_key.h"
 #include "record/version_history.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -123,25 +122,64 @@ TEST_F(LostVersionReportTest, NamesHeadWithoutTail) {
   EXPECT_THAT(report.lost_keys, ElementsAre(key_));
 }
 
-TEST_F(LostVersionReportTest, LostVersionBlocksNoOtherChange) {
-  enable_versioning();
-  ASSERT_TRUE(cluster_.put_object(key_.name, kObjectSize));
-  const ObjectKey lost_key = get_latest_version_key();
-  ASSERT_TRUE(cluster_.put_object(key_.name, 100));
-  const ObjectKey latest_key = get_latest_version_key();
-  destroy_first_row();
-  ASSERT_THAT(cluster_.run_audit().lost_keys, ElementsAre(lost_key));
-  VersionClient versions(*machine_.connection, client_);
-  EXPECT_KNOWN_BUG("G103",
-                   run_task(versions.revise_version(lost_key, [](ObjectAttributes& attributes) {
-                     attributes.metadata["name"] = "value";
-                     return true;
-                   })).has_value());
-  EXPECT_KNOWN_BUG("G103", run_task(versions.remove_version(latest_key)).has_value());
-  // The removal of the lost version repairs the head.
-  EXPECT_TRUE(run_task(versions.remove_version(lost_key)));
+class LostVersionChangeTest : public LostVersionReportTest,
+                              public testing::WithParamInterface<bool> {
+ protected:
+  LostVersionChangeTest() {
+    const bool is_null_version = GetParam();
+    if (!is_null_version) enable_versioning();
+    EXPECT_TRUE(cluster_.put_object(key_.name, kObjectSize));
+    lost_key_ = get_latest_version_key();
+    enable_versioning();
+    EXPECT_TRUE(cluster_.put_object(key_.name, 100));
+    latest_key_ = get_latest_version_key();
+    destroy_first_row();
+    EXPECT_THAT(cluster_.run_audit().lost_keys, ElementsAre(lost_key_));
+  }
+
+  bool set_label(const std::string& label) {
+    const auto update = [&](ObjectAttributes& attributes) {
+      attributes.metadata["label"] = label;
+      return true;
+    };
+    return run_task(versions_.revise_version(lost_key_, update)).has_value();
+  }
+
+  VersionClient versions_{*machine_.connection, client_};
+  ObjectKey lost_key_;
+  ObjectKey latest_key_;
+};
+
+TEST_P(LostVersionChangeTest, LostVersionBlocksNoOtherChange) {
+  ASSERT_TRUE(set_label("noncurrent"));
+  ASSERT_TRUE(run_task(versions_.remove_version(latest_key_)));
+  EXPECT_EQ(get_record(key_).version->attributes.metadata["label"], "noncurrent");
+  ASSERT_TRUE(set_label("current"));
+  EXPECT_EQ(get_record(key_).version->attributes.metadata["label"], "current");
+  EXPECT_TRUE(has_error_code(cluster_.read_object(key_.name), ErrorCode::kUnavailable));
+  EXPECT_THAT(cluster_.run_audit().lost_keys, ElementsAre(lost_key_));
+  EXPECT_TRUE(run_task(versions_.remove_version(lost_key_)));
   EXPECT_TRUE(has_error_code(cluster_.read_object(key_.name), ErrorCode::kNotFound));
+  EXPECT_THAT(cluster_.run_audit().lost_keys, IsEmpty());
 }
+
+TEST_P(LostVersionChangeTest, ChangedVersionIsReadableWhenItsPiecesReturn) {
+  ASSERT_TRUE(set_label("noncurrent"));
+  ASSERT_TRUE(run_task(versions_.remove_version(latest_key_)));
+  cluster_.simulator.run_for(2 * kBlobRetention);
+  destroy_first_row();  // Flips the same bits back.
+  cluster_.simulator.run_for(5min);
+  EXPECT_EQ(cluster_.read_object(key_.name).value_or(0), kObjectSize);
+  EXPECT_TRUE(cluster_.run_audit().is_clean());
+}
+
+TEST_P(LostVersionChangeTest, LostVersionIsNotRestoredAsANewOne) {
+  const auto is_allowed = [](const ConditionSubject* /*object*/) { return true; };
+  EXPECT_FALSE(run_task(versions_.restore_version(get_record(lost_key_), is_allowed)));
+  EXPECT_EQ(cluster_.read_object(key_.name).value(), 100);
+}
+
+INSTANTIATE_TEST_SUITE_P(NullVersion, LostVersionChangeTest, testing::Bool());
 
 class SpreadTailReportTest : public LostVersionReportTest {
  protected:
