@@ -33,8 +33,18 @@ A second tester found the last row independently, before its fix: with syncs of 
 
 **Tests.** `UnreachableCommitTest`, for each kind of bucket; its conditional PUT was the expected failure. The random histories no longer exempt a failed write.
 
+## Forgotten tickets
+
+With versioning enabled, the id of a failed write's version is its ticket, which was only in memory. The fix is [durable tickets](durable-tickets.md).
+
+| Trigger | Outcome | Fix | `UnreachableCommitTest` |
+|---|---|---|---|
+| All reachable owners restart before a tag change or conditional write | The head was rebased, but not that version key, so the write became a version | The stored tickets are listed | `DoesNotReplaceThemAfterTheOwnersHaveRestarted`, the former expected failure |
+| A rebase is interrupted, the commit spreads, and the owners restart. The model showed it | No stage was left, so a tag change succeeded on the version that the head linked | A write on a link lists the versions | `DoesNotReplaceAWriteThatFollowsAnInterruptedRebase` |
+| A client repeats a failed DELETE, and later removes that marker. Found by a model-run tester | The failed marker became the latest version below the link, and a lifecycle rule removed the object: 14 of 126 keys | A link to an earlier version voids the tickets that it uncovers | `DoesNotAppearAfterTheRemovalOfALaterVersion` |
+| `bucket restore` follows the failed write. Found by the same tester | The restore was undone for 29 of 60 keys, because only clients' writes entered the queue | It enters the queue | `DoesNotReplaceARestoredVersion` |
+
 ## Open
 
-With versioning enabled, the id of a failed write's version is its ticket, which is only in memory. If every reachable owner has forgotten it, the head is rebased, but that version key is not.
-The failed write then becomes a version below a conditional write, or the latest one after a tag change. `UnreachableCommitTest.DoesNotReplaceThemAfterTheOwnersHaveRestarted` has the expected failure.
-[The options](rebase.md#what-remains) need a sync in a contended PUT, or a rule in the checkpoint.
+The last row remains if the write failed before versioning was enabled, because it then stored no ticket and enters the key of the null version. A ticket in every stage would add an index change
+and an allocation to each PUT of each bucket. `DoesNotAppearAfterTheEnablingAndARemoval` is the expected failure.

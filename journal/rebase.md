@@ -50,7 +50,5 @@ By counting. A PUT has no further round or sync, and one more byte in each reply
 A rebase takes 6 durable rounds, and as many for each version key. It follows a stalled write, or once per key a restart that has left any stage of it. A rebased write that is still running gets 503.
 A rebase can make `If-Modified-Since` with the object's own date return 200 instead of 304.
 
-## What remains
-
-A forgotten ticket gives no version id, so in an enabled bucket the failed write can still become a version. Durable tickets would close that, with a second sync for each PUT that raises its ticket.
-So would a chosen interval of void ids, which readers of version keys and the checkpoint would have to apply. Neither was tried.
+A forgotten ticket gave no version id, which [durable tickets](durable-tickets.md) have changed. A model-run tester also found that a full disk refused the copy's stage, and so a conditional DELETE: 12 of 12.
+It now uses the reserve for deletions.

@@ -3,6 +3,7 @@
 Each key is an atomic register and a rebase is one step, as write_order.cpp shows for one key. The
 commit of a failed PUT arrives at any time, a refresh runs at any time, and the ordered write can
 crash and be repeated with a later epoch. A rebase of the null version can be renewed at any time.
+The owners have restarted, so they know the ticket only from its stage, which the commit replaces.
 Exit status 1 means that a variant did not have its expected result.
 """
 
@@ -28,6 +29,7 @@ class State(NamedTuple):
     step: int = 0
     epoch: int = 1
     has_arrived: bool = False
+    has_found_ticket: bool = False
     renewal_bound: Optional[Tag] = None
     rebase_tag: Tag = (0, 0)
     base: Optional[Record] = None  # Of the acknowledged write.
@@ -113,11 +115,12 @@ def list_successors(state: State, variant: Variant) -> Iterator[State]:
             renewal_bound=None
         )
     next_state = state._replace(step=state.step + 1)
-    is_unknown = variant.is_enabled and variant.omitted_rule == "remembered_ticket"
+    is_unknown = variant.is_enabled and variant.omitted_rule == "stored_ticket"
     if state.step == 0:
-        yield rebase_head(next_state, FAILED_TAG)
+        next_state = next_state._replace(has_found_ticket=not state.has_arrived)
+        yield next_state if state.has_arrived else rebase_head(next_state, FAILED_TAG)
     elif state.step == 1:
-        if variant.omitted_rule == "version_rebase" or is_unknown:
+        if variant.omitted_rule == "version_rebase" or is_unknown or state.has_arrived:
             yield next_state
         elif state.get_version(failed_id).tag >= FAILED_TAG:
             yield next_state
@@ -125,7 +128,10 @@ def list_successors(state: State, variant: Variant) -> Iterator[State]:
             rebased = rebase_version(next_state, failed_id, FAILED_TAG, variant)
             yield rebased._replace(renewal_bound=None if variant.is_enabled else FAILED_TAG)
     elif state.step == 2:
-        yield next_state if variant.omitted_rule == "refresh" else refresh_head(next_state)
+        is_omitted = variant.omitted_rule == "refresh" or (
+            variant.omitted_rule == "refresh_without_ticket" and not state.has_found_ticket
+        )
+        yield next_state if is_omitted else refresh_head(next_state)
     else:
         yield write_entry(state, variant)
 
@@ -156,7 +162,8 @@ def has_violation(variant: Variant) -> bool:
 
 def main() -> int:
     is_expected = True
-    for rule in ("", "version_rebase", "refresh", "head_first", "remembered_ticket"):
+    rules = ("version_rebase", "refresh", "refresh_without_ticket", "head_first", "stored_ticket")
+    for rule in ("", *rules):
         cases = itertools.product((True, False), repeat=2)
         failures = [case for case in cases if has_violation(Variant(*case, rule))]
         print(f"without={rule or 'nothing'} failures(is_enabled, is_revision)={failures}")

@@ -39,6 +39,7 @@ class HttpConnection : private HttpExchange {
  private:
   Task<HttpResult<Buffer>> read_next() override;
   Address get_remote_address() const override { return stream_->get_remote_address(); }
+  std::uint64_t get_connection_id() const override { return id_; }
   std::string_view get_proxied_host() const override { return stream_->proxied_host; }
   bool is_proxied_from_tls() const override { return stream_->is_proxied_from_tls; }
   Duration get_input_age() const override { return read_delays_.get_input_age(); }
@@ -74,6 +75,7 @@ class HttpConnection : private HttpExchange {
   Runtime& runtime_;
   std::unique_ptr<Stream> stream_;
   HttpHandler& handler_;
+  const std::uint64_t id_ = runtime_.generate_random();
   HttpParser parser_;
   ReadDelayTracker read_delays_{runtime_, *stream_};
   bool is_keep_alive_ = true;

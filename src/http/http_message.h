@@ -98,6 +98,8 @@ class RequestBody {
 class HttpExchange : public RequestBody {
  public:
   virtual Address get_remote_address() const = 0;
+  // Random, so that it also differs from those of other servers.
+  virtual std::uint64_t get_connection_id() const = 0;
   // See the members of Stream.
   virtual std::string_view get_proxied_host() const = 0;
   virtual bool is_proxied_from_tls() const = 0;

@@ -63,7 +63,7 @@ class QuorumClient final : public ObjectClient {
     Result<ReadResult> result = co_await read_latest_version(context_, key, kEmptyRange, policy);
     DODECA_CO_RETURN_IF_ERROR(result);
     if (needs_confirmation(key, result->record))
-      DODECA_CO_RETURN_IF_ERROR(co_await confirm_read(key, result->record));
+      DODECA_CO_RETURN_IF_ERROR(co_await confirm_read(key, kEmptyRange, *result));
     co_return std::move(result->record);
   }
 
@@ -91,7 +91,7 @@ class QuorumClient final : public ObjectClient {
     Result<ReadResult> result = co_await read_latest_version(context_, key, range, policy);
     DODECA_CO_RETURN_IF_ERROR(result);
     if (needs_confirmation(key, result->record))
-      DODECA_CO_RETURN_IF_ERROR(co_await confirm_read(key, result->record));
+      DODECA_CO_RETURN_IF_ERROR(co_await confirm_read(key, range, *result));
     if (result->record.has_tails() && result->interval.begin < result->interval.end)
       co_return co_await TailReader::open(context_, std::move(*result));
     co_return std::make_unique<StreamingReader>(context_, std::move(*result));
@@ -203,13 +203,29 @@ class QuorumClient final : public ObjectClient {
            must_publish_null_version(key, record);
   }
 
-  Task<Status> confirm_read(const ObjectKey& key, WriteRecord& record) {
+  Task<Status> confirm_read(const ObjectKey& key, ByteRange range, ReadResult& result) {
+    WriteRecord& record = result.record;
     ClusterConnection& connection = context_.connection;
     if (must_wait_for_deletion(record.key))
       DODECA_CO_RETURN_IF_ERROR(co_await wait_for_deletion_outcome(connection, record.key.bucket));
     if (must_publish_revision(record.key)) co_return co_await publish_revision(connection, record);
-    if (must_publish_null_version(key, record))
-      co_return co_await publish_null_version(connection, record);
+    if (!must_publish_null_version(key, record)) co_return Status{};
+    const Status status = co_await publish_null_version(connection, record);
+    if (status) co_return status;
+    // The write has not taken effect, and the head may have the null version that it replaces.
+    const ObjectKey head_key = make_head_key(key);
+    const TimePoint deadline = connection.get_runtime().get_time() + kRetryTimeout;
+    const ReadParameters parameters{head_key, range, deadline, /*should_cache_rows=*/false,
+                                    /*returns_tombstone=*/true};
+    result = {};
+    Result<ReadResult> head = co_await retry_while_fenced(
+        connection, key, deadline,
+        [&](const GroupRoute& route) { return read_under_route(context_, route, parameters); });
+    if (!head || head->record.version->is_tombstone ||
+        get_version_id(*head->record.version->extension) != kNullVersionId) {
+      co_return status;
+    }
+    result = std::move(*head);
     co_return Status{};
   }
 

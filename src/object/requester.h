@@ -17,6 +17,8 @@ struct RequestArrival {
   TimePoint max_time;  // Certainly after the client began the request.
   // By how much the gateway may have postponed estimated_time, because it did not read its socket.
   Duration max_read_delay{};
+  // Random, or 0. A request does not count as later than one that follows it on its connection.
+  std::uint64_t connection_id = 0;
 
   // The request undoes none that arrived kMaxPromptWriteAge after this time.
   TimePoint get_min_time() const { return estimated_time - max_read_delay; }

@@ -84,6 +84,8 @@ struct QueueEntry {
   bool changes_only_tags = false;
   bool selects_latest_version = false;  // It changes a version, and also enters the name's queue.
   bool is_queued_by_ticket = false;  // From kFeatureVersion5. Otherwise arrivals order the queue.
+  std::uint64_t connection_id = 0;   // See RequestArrival.
+  bool removes_numbered_version = false;  // No write can undo that, so its arrival does not count.
 };
 
 // The queue of a key, as it concerns one write.
@@ -105,6 +107,8 @@ struct QueueState {
   // Of the unconditional predecessors that no longer run. One without an id is above those that the
   // owner may have forgotten.
   std::vector<Ticket> stalled_tickets;
+  std::uint32_t earlier_write_count = 0;   // The running ones, of any kind.
+  bool has_replacing_predecessor = false;  // A running one that is no revision.
 };
 
 struct PutWriteResponse {
@@ -164,6 +168,7 @@ struct HistoryQuery {
   bool has_failed = false;             // The write no longer runs, and needs no answer.
   bool has_no_effect = false;          // With has_failed: it has sent no commit and no proposal.
   std::optional<QueueEntry> queue_entry;
+  bool is_before_stage = false;  // From kFeatureVersion5. It asks for the tickets of the others.
 };
 
 // By how much the latest other write of each kind arrived later. Negative if it arrived earlier,
@@ -174,13 +179,17 @@ struct KeyHistory {
   std::optional<Duration> pending_write_delay;          // Of the staged ones. For release 0.4.
   std::uint32_t predecessor_count = 0;                  // See QueueState.
   std::optional<QueueState> queue_state;  // For a queue_entry. A node of release 0.4 omits it.
+  std::optional<TagProposal> concurrent_proposal;  // See PutWriteResponse and is_before_stage.
 };
 
 struct GetTagResponse {
   bool is_synced = false;
   std::optional<Tag> highest_tag;
   bool has_staged_writes = false;  // A write of the key is staged, and not known to be committed.
-  std::optional<KeyHistory> history;  // If asked for. A node of release 0.3 omits it.
+  std::optional<KeyHistory> history;      // If asked for. A node of release 0.3 omits it.
+  std::vector<VersionId> staged_tickets;  // From GetTagRequest::min_staged_ticket on.
+
+  bool omits_last_field() const { return staged_tickets.empty(); }
 };
 
 // Validates a cached version, or orders a delayed write.
@@ -192,6 +201,9 @@ struct GetTagRequest {
   ShardHeader header;
   ObjectKey key;
   std::optional<HistoryQuery> history_query;
+  std::optional<VersionId> min_staged_ticket;  // From kFeatureVersion5. See WriteRecord::ticket.
+
+  bool omits_last_field() const { return !min_staged_ticket; }
 };
 
 // A byte range of an object whose size the requester may not know.

@@ -56,7 +56,7 @@ WriteId embed_origin(WriteId id, const WriteId& origin) {
 
 void reduce_to_format_3(WriteRecord& record) {
   // A new disk can get such a record just before its format is raised, and no merge restores it.
-  if (record.key.kind == KeyKind::kVersion ||
+  if (record.key.kind == KeyKind::kVersion || !record.ticket.is_default() ||
       (record.version && record.version->kind == WriteKind::kRebase))
     return;
   record.origin = {};

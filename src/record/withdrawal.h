@@ -8,6 +8,7 @@ namespace dodeca {
 // version of the key removes it.
 inline WriteRecord make_withdrawal(WriteRecord record) {
   record.is_staged_deletion = false;
+  record.ticket = {};
   record.version = Version{.is_tombstone = true};
   assign_derived_tag(*record.version, WriteKind::kWithdrawal, {}, {0, record.id});
   return record;

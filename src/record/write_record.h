@@ -59,6 +59,9 @@ struct WriteRecord {
   // Set in the stage step of a deletion, which may use the space that is reserved for tombstones.
   bool is_staged_deletion = false;
   Boxed<WriteId> origin;  // Of the blobs that a revision or completion links; see link_origin.h.
+  // Only in a stage, from kFeatureVersion5: a version id with which an unconditional write of the
+  // key may commit. See docs/protocol/rebase.md.
+  Boxed<VersionId> ticket;
 
   WriteState get_state() const {
     if (!version) return WriteState::kStaged;
@@ -78,6 +81,7 @@ struct WriteRecord {
 
   // The conversion of common/serialization.h; see record/format_conversion.cc.
   void unpack_fields();
+  bool omits_last_field() const { return ticket.is_default(); }
 };
 
 }  // namespace dodeca

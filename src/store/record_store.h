@@ -220,6 +220,10 @@ class RecordStore {
                                                                 std::size_t max_count) = 0;
   // See record/staged_expiry.h. A shard has those that are running, and the few that have failed.
   virtual Result<std::vector<WriteRecord>> list_staged_expiries(ShardId shard, BucketId bucket) = 0;
+  // Returns the WriteRecord::ticket of each stage of `key` from `min_ticket` on, in ascending
+  // order.
+  virtual Result<std::vector<VersionId>> list_staged_tickets(ShardId shard, const ObjectKey& key,
+                                                             const VersionId& min_ticket) = 0;
   // Returns the non-empty children of `parent` by ascending prefix, at a cost that follows their
   // number. Requires: parent.level < kLeafLevel.
   virtual Result<std::vector<RangeSummary>> list_child_summaries(ShardId shard,

@@ -6,6 +6,7 @@
 #include "store/index/migration.h"
 #include "store/index/mutation_reads.h"
 #include "store/index/staged_expiry_set.h"
+#include "store/index/staged_ticket_set.h"
 #include "store/index/upload_parts.h"
 #include "store/recovery.h"
 #include "store/space/compaction.h"
@@ -377,6 +378,12 @@ Result<std::vector<GarbageWrite>> SegmentStore::list_garbage_writes(ShardId shar
 Result<std::vector<WriteRecord>> SegmentStore::list_staged_expiries(ShardId shard,
                                                                     BucketId bucket) {
   return run_query(shard, query_staged_expiries, bucket);
+}
+
+Result<std::vector<VersionId>> SegmentStore::list_staged_tickets(ShardId shard,
+                                                                 const ObjectKey& key,
+                                                                 const VersionId& min_ticket) {
+  return run_query(shard, query_staged_tickets, key, min_ticket);
 }
 
 Result<std::vector<RangeSummary>> SegmentStore::list_child_summaries(ShardId shard,

@@ -107,6 +107,8 @@ class SegmentStore final : public Store, private LogListener {
   Result<std::vector<GarbageWrite>> list_garbage_writes(ShardId shard, const GarbageWrite& first,
                                                         std::size_t max_count) override;
   Result<std::vector<WriteRecord>> list_staged_expiries(ShardId shard, BucketId bucket) override;
+  Result<std::vector<VersionId>> list_staged_tickets(ShardId shard, const ObjectKey& key,
+                                                     const VersionId& min_ticket) override;
   Result<std::vector<RangeSummary>> list_child_summaries(ShardId shard,
                                                          SummaryRange parent) override;
   Status scan_versions(BucketId bucket, KeyKind kind, std::string_view first_name,

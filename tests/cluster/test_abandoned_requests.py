@@ -20,7 +20,6 @@ import pytest
 from harness.cluster import JsonObject, wait_until
 from support.firewall import Firewall
 from support.half_close import HalfClosingClient
-from support.known_bugs import check_known_bug, expect_known_bug
 from support.objects import KIB, ObjectSet, compute_etag
 from support.observed_cluster import ClusterFactory, ObservedCluster
 from support.s3_client import HttpClient, presign_url
@@ -461,7 +460,6 @@ def test_pipelined_request_does_not_make_a_paused_write_look_new(
     assert objects.read_object("key") != b"older"
 
 
-@expect_known_bug("G108", is_deterministic=False)
 def test_pipelined_writes_of_one_key_do_not_refuse_each_other(
     start_cluster: ClusterFactory, flags: list[str]
 ) -> None:
@@ -482,11 +480,10 @@ def test_pipelined_writes_of_one_key_do_not_refuse_each_other(
         client.connection.sock.sendall(3 * request)
     statuses = []
     with client.connection.sock.makefile("rb") as responses:
-        for _ in range(2):
+        for _ in range(3):
             statuses.append(int(responses.readline().split()[1]))
             responses.read(int(http.client.parse_headers(responses)["Content-Length"]))
-    assert set(statuses) <= {200, 503}
-    check_known_bug(statuses == [200, 200], f"statuses={statuses}")
+    assert statuses == [200, 200, 200]
 
 
 @pytest.mark.parametrize("has_later_write", [True, False])

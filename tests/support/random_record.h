@@ -24,7 +24,10 @@ class RecordGenerator {
     record.is_saved = is_unusual();
     record.is_staged_deletion = is_unusual();
     if (is_unusual()) record.origin = draw_id();
-    if (is_unusual()) return record;
+    if (is_unusual()) {
+      if (is_unusual()) record.ticket = draw_version_id();
+      return record;
+    }
     record.version = draw_version(record.id);
     record.version->kind =
         is_unusual() ? WriteKind(1 + random_.draw_below(6)) : infer_write_kind(record);

@@ -36,9 +36,20 @@ KeyHistoryTable::QueueIds compute_queue_ids(ShardId shard, const ObjectKey& key,
 
 }  // namespace
 
-void KeyHistoryTable::Arrivals::add_arrival(TimePoint time, bool changes_only_tags) {
+void KeyHistoryTable::Arrivals::add_arrival(TimePoint time, const QueueEntry& entry) {
+  if (entry.removes_numbered_version) return;
+  if (entry.connection_id != latest_connection_id) {
+    other_connection_time = std::max(other_connection_time, std::min(time, latest_time));
+    if (time > latest_time) latest_connection_id = entry.connection_id;
+  }
   latest_time = std::max(latest_time, time);
-  if (!changes_only_tags) modification_time = std::max(modification_time, time);
+  if (!entry.changes_only_tags) modification_time = std::max(modification_time, time);
+}
+
+void KeyHistoryTable::Arrivals::exclude_connection(std::uint64_t connection_id) {
+  if (connection_id == 0 || connection_id != latest_connection_id) return;
+  latest_time = other_connection_time;
+  modification_time = std::min(modification_time, other_connection_time);
 }
 
 bool KeyHistoryTable::is_predecessor(const PendingWrite& other, const PendingWrite& write) {
@@ -94,11 +105,10 @@ void KeyHistoryTable::finish_writes(std::uint64_t queue_id, Queue& queue, Predic
       continue;
     }
     if (write->arrival_time != kUnknownTime) {
-      const bool changes_only_tags = write->entry.changes_only_tags;
-      take_history(queue_id).arrivals.add_arrival(write->arrival_time, changes_only_tags);
+      take_history(queue_id).arrivals.add_arrival(write->arrival_time, write->entry);
       for (PendingWrite& other : queue) {
         if (may_undo(other, *write))
-          other.finished_arrivals.add_arrival(write->arrival_time, changes_only_tags);
+          other.finished_arrivals.add_arrival(write->arrival_time, write->entry);
       }
     }
     write = queue.erase(write);
@@ -171,6 +181,7 @@ KeyHistoryTable::PendingWrite& KeyHistoryTable::enter_queue(std::uint64_t queue_
       bound_earlier_tickets(queue_id, *write, stored);
   }
   write->record_id = request.record_id;
+  write->entry.is_queued_by_ticket |= request.entry.is_queued_by_ticket;
   if (request.arrival_time != kUnknownTime)
     write->arrival_time = std::min(write->arrival_time, request.arrival_time);
   write->expiry_time = request.expiry_time;
@@ -238,21 +249,25 @@ std::optional<KeyHistoryTable::Stage> KeyHistoryTable::add_stage(const PutWriteR
   Stage result{
       compute_queue_ids(stage.header.shard, record.key, request.entry.selects_latest_version),
       record.id};
-  const auto add_ticket = [&](Epoch epoch, std::uint64_t counter) {
-    if (counter == 0) return;
-    if (!result.concurrent_proposal) result.concurrent_proposal.emplace();
-    result.concurrent_proposal->merge_proposal({epoch, counter});
-  };
   for (const std::uint64_t queue_id : result.queue_ids) {
     enter_queue(queue_id, queue_id != result.queue_ids.back(), request, stored, now);
-    const History& history = histories_[queue_id % kHistoryCount];
-    std::apply(add_ticket, history.evicted_ticket);
-    for (const PendingWrite& other : *queues_.find_value(queue_id)) {
-      if (other.record_id != record.id)
-        add_ticket(other.entry.ticket.epoch, other.entry.ticket.counter);
-    }
+    add_other_tickets(queue_id, record.id, result.concurrent_proposal);
   }
   return result;
+}
+
+void KeyHistoryTable::add_other_tickets(std::uint64_t queue_id, const WriteId& record_id,
+                                        std::optional<TagProposal>& proposal) const {
+  const auto add_ticket = [&](Epoch epoch, std::uint64_t counter) {
+    if (counter == 0) return;
+    if (!proposal) proposal.emplace();
+    proposal->merge_proposal({epoch, counter});
+  };
+  std::apply(add_ticket, histories_[queue_id % kHistoryCount].evicted_ticket);
+  for (const PendingWrite& other : *queues_.find_value(queue_id)) {
+    if (other.record_id != record_id)
+      add_ticket(other.entry.ticket.epoch, other.entry.ticket.counter);
+  }
 }
 
 void KeyHistoryTable::finish_stage(const Stage& stage, TimePoint now, PutWriteResponse& response) {
@@ -280,16 +295,20 @@ void KeyHistoryTable::add_queue_state(std::uint64_t queue_id, const PendingWrite
     if (&other == &write) continue;
     const bool is_running = other.is_running(now);
     if (may_undo(write, other)) {
-      arrivals.add_arrival(other.arrival_time, other.entry.changes_only_tags);
+      arrivals.add_arrival(other.arrival_time, other.entry);
       state->has_pending_write |= is_running && !other.entry.is_ordered;
     }
-    if (!is_predecessor(other, write) || !(write.entry.is_ordered || other.entry.is_ordered))
-      continue;
+    if (!is_predecessor(other, write)) continue;
+    state->earlier_write_count += is_running ? 1 : 0;
+    if (!write.entry.is_ordered && !other.entry.is_ordered) continue;
+    state->has_replacing_predecessor |=
+        is_running && !other.entry.changes_only_tags && !other.entry.selects_latest_version;
     if (is_running &&
         (other.entry.is_ordered || !std::exchange(has_unconditional_predecessor, true)))
       ++state->predecessor_count;
     state->has_stalled_predecessor |= !is_running && other.entry.has_own_tag;
   }
+  arrivals.exclude_connection(write.entry.connection_id);
   if (write.earlier_tickets) add_earlier_tickets(*queues_.find_value(queue_id), write, now, *state);
   state->ticket_number += write.ticket_number;
   state->is_overtaken |= write.is_overtaken;
@@ -430,6 +449,8 @@ KeyHistory KeyHistoryTable::answer_query(const GetTagRequest& request, const Sto
     }
     add_queue_state(queue_id, write, now, state);
     add_delays(queue_id, query, now, result);
+    if (query.is_before_stage)
+      add_other_tickets(queue_id, query.write_id, result.concurrent_proposal);
   }
   if (state) result.predecessor_count = state->predecessor_count;
   if (entry) result.queue_state = state;

@@ -66,10 +66,14 @@ class KeyHistoryTable {
   using TicketPrefix = std::pair<Epoch, std::uint64_t>;  // Without the id.
   // The latest arrivals among some writes. Each is late by the delay of the message that stated it.
   struct Arrivals {
-    void add_arrival(TimePoint time, bool changes_only_tags);
+    void add_arrival(TimePoint time, const QueueEntry& entry);
+    // Requests of one connection are served in their order, but may be dated by the last one.
+    void exclude_connection(std::uint64_t connection_id);
 
     TimePoint latest_time = kUnknownTime;
     TimePoint modification_time = kUnknownTime;  // Of all but the tag revisions.
+    std::uint64_t latest_connection_id = 0;
+    TimePoint other_connection_time = kUnknownTime;  // Bounds those of all other connections.
   };
   // Bounds of the writes that are no longer in the queue, and may have a commit.
   struct EarlierTickets {
@@ -126,6 +130,9 @@ class KeyHistoryTable {
   // It keeps the arrival only if `may_take_effect`.
   void remove_write(std::uint64_t queue_id, PendingWrite& write, bool may_take_effect);
   void end_failed_write(std::uint64_t queue_id, const HistoryQuery& query);
+  // Merges the tickets of all writes but `record_id` into `proposal`.
+  void add_other_tickets(std::uint64_t queue_id, const WriteId& record_id,
+                         std::optional<TagProposal>& proposal) const;
   void add_queue_state(std::uint64_t queue_id, const PendingWrite& write, TimePoint now,
                        std::optional<QueueState>& state) const;
   static void add_earlier_tickets(const Queue& queue, const PendingWrite& write, TimePoint now,

@@ -75,6 +75,12 @@ Task<Result<GetTagResponse>> ReadService::handle_request(const GetTagRequest& re
       response.history = node_.key_histories.answer_query(
           request, *stored, node_.connection.get_runtime().get_time());
     }
+    if (request.min_staged_ticket) {
+      auto tickets =
+          node_.store.list_staged_tickets(shard.id, request.key, *request.min_staged_ticket);
+      DODECA_RETURN_IF_ERROR(tickets);
+      response.staged_tickets = std::move(*tickets);
+    }
     return response;
   };
   return node_.run_fenced_lookup(request.header, find_tag, compute_deadline());

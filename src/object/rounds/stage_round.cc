@@ -53,7 +53,8 @@ Task<Status> run_stage_round(ClusterConnection& connection, const GroupRoute& ro
 Task<Status> stage_record(ClusterConnection& connection, const GroupRoute& route,
                           WriteRecord record, ResponseObserver observe_response) {
   const Version version = *std::exchange(record.version, {});
-  record.is_staged_deletion = is_deleted(version) || version.extension->is_link;
+  record.is_staged_deletion =
+      is_deleted(version) || version.extension->is_link || version.kind == WriteKind::kRebase;
   RecordTransfer transfer(connection, /*may_be_stored=*/true);
   // Owners report the progress and the outcome of a repair only for linked blobs.
   if (!record.blobs.empty() && record.blobs.front().id == record.id) {

@@ -71,6 +71,9 @@ Task<Result<RestoreOutcome>> BucketRestore::restore_key(const KeyPlan& plan) {
   Result<WriteRecord> source = WriteRecord{.key = {options_.bucket, latest.name}};
   if (is_object(plan.source)) source = co_await objects_->get_record(make_key(*plan.source));
   DODECA_CO_RETURN_IF_ERROR(source);
+  // The listing cannot compare a head that is a delete marker with the versions.
+  if (!exists)
+    DODECA_CO_RETURN_IF_ERROR(co_await versions_.refresh_head({options_.bucket, latest.name}));
   const auto head = co_await objects_->get_highest_version({options_.bucket, latest.name});
   DODECA_CO_RETURN_IF_ERROR(head);
   if (!*head || is_changed(**head, plan)) co_return RestoreOutcome::kSkipped;
@@ -102,9 +105,11 @@ bool BucketRestore::is_changed(const Version& head, const KeyPlan& plan) const {
   const auto is_since_start = [&](WallTime time) {
     return time > options_.start_time && time < end_time;
   };
+  // A delete marker has no revisions, and its link may be that of restore_key.
+  const WallTime record_time(std::chrono::microseconds(head.tag.get_record_id().timestamp_us));
   return get_history_id(head) != plan.latest.history_id ||
          is_since_start(head.attributes.modification_time) ||
-         is_since_start(WallTime(std::chrono::microseconds(head.tag.get_record_id().timestamp_us)));
+         (!head.extension->is_delete_marker && is_since_start(record_time));
 }
 
 ObjectKey BucketRestore::make_key(const ListEntry& entry) const {

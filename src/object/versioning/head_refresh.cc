@@ -10,6 +10,7 @@
 #include "object/versioning/null_removal_order.h"
 #include "object/versioning/version_label.h"
 #include "object/write/ordered_write.h"
+#include "object/write/stalled_writes.h"
 #include "record/version_date.h"
 
 namespace dodeca {
@@ -228,12 +229,18 @@ Task<Result<bool>> run_refresh_attempt(ReadContext& context, const ObjectKey& ke
   DODECA_CO_RETURN_IF_ERROR(present_head);
   if (!has_same_id(*head, *present_head)) co_return false;
 
+  const OptionalRecord& latest = state->latest;
+  const std::optional<VersionId> latest_id = find_history_id(latest ? &*latest->version : nullptr);
+  if (*head && latest_id < find_history_id(&*(*head)->version)) {
+    DODECA_CO_RETURN_IF_ERROR(
+        co_await void_superseded_writes(context.connection, key, latest_id, (*head)->version->tag));
+  }
+
   count_rare_path("head is replaced by a link");
   PendingWriteFinisher finisher(context);
   OrderedWrite write(context, finisher, key, std::make_unique<LinkCommand>(history, *state),
                      nullptr);
   write.use_deletion_reserve();
-  const OptionalRecord& latest = state->latest;
   const Status status =
       co_await (latest ? write.commit_links(latest->blobs, latest->version->attributes)
                        : write.commit_tombstone());
@@ -259,6 +266,15 @@ Task<Status> refresh_head(ClusterConnection& connection, ObjectKey key) {
       kMaxAttemptCount);
 }
 
+Task<Result<bool>> hides_later_version(ClusterConnection& connection, const WriteRecord& head) {
+  if (!head.version->extension->is_link) co_return false;
+  ReadContext context{connection};
+  const Result<HistoryState> state = co_await HistoryReader(context, head.key).read_state();
+  DODECA_CO_RETURN_IF_ERROR(state);
+  co_return state->latest&& get_history_id(*state->latest->version) >
+      find_history_id(&*head.version);
+}
+
 Task<Status> publish_revision(ClusterConnection& connection, WriteRecord& record) {
   ReadContext context{connection};
   const ObjectKey key = make_head_key(record.key);
@@ -275,7 +291,7 @@ Task<Status> publish_revision(ClusterConnection& connection, WriteRecord& record
     head = co_await history.read_head();
     DODECA_CO_RETURN_IF_ERROR(head);
   }
-  if (!shows_version(*head, revision) || shows_revision(*head, revision)) co_return Status{};
+  if (!shows_version(*head, revision) || is_head_current(*head, {record})) co_return Status{};
   count_rare_path("read finishes the revision of a version");
   if (has_reachable_write_quorum(connection, key, SlotSet::make_full()) &&
       co_await refresh_head(connection, key))
@@ -294,6 +310,11 @@ Task<Status> publish_null_version(ClusterConnection& connection, const WriteReco
     co_return Status{};
   }
   count_rare_path("read links a null version");
+  if (!has_reachable_write_quorum(connection, record.key, SlotSet::make_full())) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the head lacks the null version, and fewer than {} owners are reachable",
+                         kWriteQuorum);
+  }
   co_return co_await refresh_head(connection, record.key);
 }
 

@@ -8,6 +8,10 @@ namespace dodeca {
 // present attributes. It writes nothing if the head does so already.
 Task<Status> refresh_head(ClusterConnection& connection, ObjectKey key);
 
+// Returns whether `head` is a link to an earlier version than the latest. The commit of a failed
+// write can enter the history below a link, and nobody refreshes the head for it.
+Task<Result<bool>> hides_later_version(ClusterConnection& connection, const WriteRecord& head);
+
 // For the result of a read of a kVersion key. A revision takes effect only once the head cannot
 // show its version without it, so this refreshes the head if the writer has not. If that fails, it
 // gives `record` the metadata and the lock that the head shows.

@@ -1,6 +1,7 @@
 #include "object/versioning/null_removal_order.h"
 
 #include "object/consensus/commands/settlement.h"
+#include "object/versioning/head_refresh.h"
 #include "record/version_history.h"
 
 namespace dodeca {
@@ -35,6 +36,8 @@ bool lacks_revision(const Version& head, const std::optional<WriteRecord>& recor
 Task<Result<bool>> settle_versions(Proposer& proposer, bool has_object_lock) {
   const std::optional<WriteRecord>& latest = proposer.paxos.get_latest_record();
   if (!latest) co_return true;
+  const Result<bool> is_outdated = co_await hides_later_version(proposer.connection, *latest);
+  if (is_outdated != false) co_return is_outdated.map([](bool) { return false; });
   const Version& head = *latest->version;
   const VersionId shown_id = get_version_id(*head.extension);
   // An enabled bucket can be suspended before the proposal, unless it has object lock.

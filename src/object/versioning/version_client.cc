@@ -3,6 +3,7 @@
 #include "cluster/clock_round.h"
 #include "object/bucket_change.h"
 #include "object/consensus/commands/conditional_write.h"
+#include "object/consensus/commands/settlement.h"
 #include "object/consensus/version_derivation.h"
 #include "object/expiry/staged_expiries.h"
 #include "object/list/listing.h"
@@ -18,6 +19,31 @@ namespace {
 constexpr std::uint64_t kMaxSuccessorCount = std::uint64_t{1} << 32;
 // Each further attempt follows a write that has replaced the selected version.
 constexpr int kMaxRevisionAttemptCount = 32;
+
+// Gives the write of an operator's command a position in the queue of its key.
+class OperatorRequester final : public Requester {
+ public:
+  explicit OperatorRequester(TimePoint arrival_time) : arrival_time_(arrival_time) {}
+
+  RequestArrival get_arrival() const override { return {arrival_time_, arrival_time_}; }
+  Task<Status> check_cancellation() override { co_return Status{}; }
+
+ private:
+  TimePoint arrival_time_;
+};
+
+// Returns the key of the version that the head `key` shows, or nothing if the head was outdated.
+Task<Result<std::optional<ObjectKey>>> find_latest_version_key(ClusterConnection& connection,
+                                                               ObjectClient& objects,
+                                                               ObjectKey key) {
+  const Result<WriteRecord> head = co_await objects.get_record(key);
+  DODECA_CO_RETURN_IF_ERROR(head);
+  const Result<bool> is_outdated = co_await hides_later_version(connection, *head);
+  DODECA_CO_RETURN_IF_ERROR(is_outdated);
+  if (!*is_outdated) co_return make_version_key(key, get_version_id(*head->version->extension));
+  DODECA_CO_RETURN_IF_ERROR(co_await refresh_head(connection, std::move(key)));
+  co_return std::nullopt;
+}
 
 // A command of the Paxos instance of a kVersion key, which orders the locks and the removal.
 class VersionCommand : public WriteCommand {
@@ -182,17 +208,27 @@ Task<Status> VersionClient::set_versioning(SetBucketVersioning change, const Req
 Task<Result<std::optional<Version>>> VersionClient::remove_version(ObjectKey key,
                                                                    WriteCondition condition,
                                                                    VersionChangeOptions options) {
-  ArrivalOrder order(context_.connection, options.requester, {.is_ordered = true});
+  ArrivalOrder order(
+      context_.connection, options.requester,
+      {.is_ordered = true, .removes_numbered_version = *key.version_id != kNullVersionId});
   // An earlier write can still create the null version, so its absence is no reason to skip the
   // queue.
   const bool needs_queue = options.requester != nullptr && *key.version_id == kNullVersionId;
-  Result<Version> removed = co_await write_removal(key, condition, options, order, needs_queue);
-  if (needs_queue && has_error_code(removed, ErrorCode::kNotFound)) {
-    const Status status = co_await order.wait_for_predecessors();
+  const Status ticket_status = co_await order.take_ticket(key);
+  Result<Version> removed;
+  if (ticket_status) removed = co_await write_removal(key, condition, options, order, needs_queue);
+  if (!ticket_status) removed = Failure(ticket_status.error());
+  if (needs_queue && ticket_status && has_error_code(removed, ErrorCode::kNotFound)) {
+    Status status = co_await order.wait_for_predecessors();
+    // No ballot of the removal has finished an interrupted write of the name.
+    if (status) {
+      status = co_await order.run_in_queue(
+          settle_key(context_, make_head_key(key), [](const WriteRecord&) { return true; }));
+    }
     if (status) removed = co_await write_removal(key, condition, options, order, false);
     if (!status) removed = Failure(status.error());
   }
-  const bool is_absent = has_error_code(removed, ErrorCode::kNotFound);
+  const bool is_absent = ticket_status && has_error_code(removed, ErrorCode::kNotFound);
   if (!removed) order.leave_queue(is_absent || !is_rejection(removed.error()));
   if (!is_absent) DODECA_CO_RETURN_IF_ERROR(removed);
   if (!options.defers_refresh) DODECA_CO_RETURN_IF_ERROR(co_await refresh_head(std::move(key)));
@@ -202,7 +238,7 @@ Task<Result<std::optional<Version>>> VersionClient::remove_version(ObjectKey key
 Task<Result<Version>> VersionClient::write_removal(ObjectKey key, WriteCondition condition,
                                                    VersionChangeOptions options,
                                                    ArrivalOrder& order, bool stages_if_absent) {
-  Result<WriteRecord> record = co_await objects_.get_record(key);
+  Result<WriteRecord> record = co_await order.run_in_queue(objects_.get_record(key));
   if (!stages_if_absent || !has_error_code(record, ErrorCode::kNotFound))
     DODECA_CO_RETURN_IF_ERROR(record);
   auto owned_command = std::make_unique<RemovalCommand>(
@@ -233,15 +269,18 @@ Task<Result<Version>> VersionClient::write_revision(ObjectKey key, AttributeUpda
                                                     VersionChangeOptions options,
                                                     ArrivalOrder& order) {
   const bool selects_latest = key.kind == KeyKind::kObject;
-  Status status;
+  DODECA_CO_RETURN_IF_ERROR(co_await order.take_ticket(key));
+  Status status = make_error(ErrorCode::kAlreadyExists, "its head is outdated");
   for (int attempt_count = 0; attempt_count < kMaxRevisionAttemptCount; ++attempt_count) {
     ObjectKey version_key = key;
     if (selects_latest) {
-      const Result<WriteRecord> head = co_await objects_.get_record(key);
-      DODECA_CO_RETURN_IF_ERROR(head);
-      version_key = make_version_key(key, get_version_id(*head->version->extension));
+      auto latest_key =
+          co_await order.run_in_queue(find_latest_version_key(context_.connection, objects_, key));
+      DODECA_CO_RETURN_IF_ERROR(latest_key);
+      if (!*latest_key) continue;
+      version_key = std::move(**latest_key);
     }
-    const Result<WriteRecord> record = co_await read_version(version_key);
+    const Result<WriteRecord> record = co_await order.run_in_queue(read_version(version_key));
     if (selects_latest && has_error_code(record, ErrorCode::kNotFound)) {
       status = Failure(record.error());
       continue;
@@ -281,11 +320,16 @@ Task<Status> VersionClient::restore_version(WriteRecord source, WriteCondition c
     return versioning != nullptr && versioning->is_enabled && condition(object);
   };
   const ObjectKey key = make_head_key(source.key);
+  // Otherwise it would not make the stalled writes of the key void.
+  OperatorRequester requester(connection.get_runtime().get_time());
   if (!source.version || is_deleted(*source.version))
-    co_return co_await objects_.delete_object(key, is_allowed);
+    co_return co_await objects_.delete_object(key, is_allowed, &requester);
   ObjectAttributes& attributes = source.version->attributes;
   attributes.lock = {};
-  co_return (co_await link_version(std::move(source), is_allowed)).map([](const Version&) {});
+  ArrivalOrder order = make_link_order(requester);
+  const Result<Version> version = co_await link_version(std::move(source), is_allowed, &order);
+  if (!version) order.leave_queue(/*may_take_effect=*/!is_rejection(version.error()));
+  co_return version.map([](const Version&) {});
 }
 
 ArrivalOrder VersionClient::make_link_order(Requester& requester) const {

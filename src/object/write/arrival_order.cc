@@ -3,11 +3,17 @@
 #include "cluster/owner_round.h"
 #include "common/rare_path.h"
 #include "object/rounds/notice_round.h"
+#include "object/rounds/write_id.h"
+#include "object/rounds/write_round.h"
+#include "object/write/write_preparation.h"
+#include "record/version_date.h"
 
 namespace dodeca {
 namespace {
 
 constexpr int kMaxQueryRepeatCount = 2;
+constexpr Duration kMaxPendingWriteWait = 5s;  // Only below feature version 5.
+constexpr Duration kKeepAliveInterval = kRunningWriteTimeout / 2;
 // A write polls after this time per predecessor, or up to four times that during a long wait.
 constexpr Duration kPollIntervalPerWrite = 2ms;
 
@@ -25,6 +31,12 @@ bool ArrivalOrder::has_ticket() const {
   return key_ && has_queue(*key_) && (requester_ != nullptr || entry_.has_own_tag);
 }
 
+// An owner of release 0.4 queues by arrival. Two orders can make writes wait in a cycle, so a write
+// that waits during the upgrade changes to the new one.
+bool ArrivalOrder::is_queued_by_ticket() const {
+  return connection_.get_map()->header.feature_version >= kFeatureVersion5;
+}
+
 TimePoint ArrivalOrder::get_min_arrival_time() const {
   return requester_ != nullptr ? arrival_time_ - requester_->get_arrival().max_read_delay
                                : arrival_time_;
@@ -39,6 +51,50 @@ bool ArrivalOrder::has_turn() const {
   return summary_.count_predecessors() == 0 && summary_.excludes_later_write(keeps_tags_);
 }
 
+Task<Status> ArrivalOrder::take_ticket(ObjectKey key) {
+  // A read may still find that the request needs no write.
+  if (requester_ == nullptr || !is_queued_by_ticket() ||
+      !has_reachable_write_quorum(connection_, key, SlotSet::make_full())) {
+    co_return Status{};
+  }
+  DODECA_CO_RETURN_IF_ERROR(co_await refresh_map_and_clock(connection_, key));
+  const TimePoint start_time = connection_.get_runtime().get_time();
+  const ClusterClock& clock = connection_.get_clock();
+  key_ = std::move(key);
+  record_id_ = draw_write_id(connection_.get_runtime());
+  correct_id_timestamp(record_id_, clock);
+  arrival_time_ = requester_->get_arrival().estimated_time;
+  entry_.ticket = {connection_.get_map()->epoch, compute_successor_counter({}, clock.get_time()),
+                   record_id_};
+  DODECA_CO_RETURN_IF_ERROR(co_await run_query());
+  TagProposal proposal = summary_.get_min_proposal();
+  proposal.merge_proposal(
+      {std::max(entry_.ticket.epoch, connection_.get_map()->epoch), entry_.ticket.counter});
+  if (fix_ticket({proposal.epoch, proposal.time_ms}))
+    DODECA_CO_RETURN_IF_ERROR(co_await run_query());
+  while (key_->kind == KeyKind::kObject && summary_.has_replacing_predecessor()) {
+    co_await wait_for_next_poll(start_time);
+    DODECA_CO_RETURN_IF_ERROR(co_await requester_->check_cancellation());
+    DODECA_CO_RETURN_IF_ERROR(co_await run_query());
+  }
+  co_return Status{};
+}
+
+Task<> ArrivalOrder::keep_running() {
+  Runtime& runtime = connection_.get_runtime();
+  TimePoint query_time = summary_.get_start_time();
+  while (is_queued()) {
+    co_await runtime.sleep_for(query_time + kKeepAliveInterval - runtime.get_time());
+    if (summary_.get_start_time() > query_time) {
+      query_time = summary_.get_start_time();
+      continue;
+    }
+    query_time = runtime.get_time();
+    // A gateway that reaches no write quorum must not block the key.
+    if (!co_await send_query(/*updates_summary=*/false)) break;
+  }
+}
+
 void ArrivalOrder::prepare_stage(const GroupRoute& route, const TagProposal& proposal,
                                  TimePoint arrival_time, PutWriteRequest& stage) {
   key_ = stage.record.key;
@@ -48,8 +104,6 @@ void ArrivalOrder::prepare_stage(const GroupRoute& route, const TagProposal& pro
   if (!is_ticket_fixed_) {
     const WriteId id = ticket.id == WriteId() ? record_id_ : ticket.id;
     ticket = std::max(ticket, Ticket{proposal.epoch, proposal.time_ms, id});
-    // An owner of release 0.4 queues by arrival, and two orders could make writes wait in a cycle.
-    entry_.is_queued_by_ticket = connection_.get_map()->header.feature_version >= kFeatureVersion5;
   }
   if (entry_.has_own_tag) stage.proposal = TagProposal{ticket.epoch, ticket.counter};
   if (!has_ticket()) return;
@@ -81,7 +135,12 @@ Task<Result<ArrivalOrder::Position>> ArrivalOrder::find_position(bool is_cancell
     if (has_turn()) co_return Position::kLatest;
     if (!is_version && summary_.is_overwritten()) co_return Position::kOverwritten;
     // The commit of a pending write also corrects its arrival time.
-    if (summary_.count_predecessors() == 0 && !summary_.has_pending_write())
+    // In the order of arrivals, that write can in turn wait for an ordered one behind this one.
+    const bool awaits_pending_write =
+        summary_.has_pending_write() &&
+        (is_queued_by_ticket() ||
+         connection_.get_runtime().get_time() - start_time < kMaxPendingWriteWait);
+    if (summary_.count_predecessors() == 0 && !awaits_pending_write)
       co_return make_superseded_error();
     co_await wait_for_next_poll(start_time);
     if (is_cancellable) DODECA_CO_RETURN_IF_ERROR(co_await requester_->check_cancellation());
@@ -134,7 +193,12 @@ HistoryQuery ArrivalOrder::make_query() const {
                      .request_age = age,
                      .is_ordered = entry_.is_ordered && requester_ != nullptr,
                      .ignores_tag_revisions = keeps_tags_};
-  if (has_ticket()) query.queue_entry.emplace(entry_).request_age = age;
+  if (!has_ticket()) return query;
+  QueueEntry& entry = query.queue_entry.emplace(entry_);
+  entry.request_age = age;
+  entry.is_queued_by_ticket = is_queued_by_ticket();
+  if (requester_ != nullptr) entry.connection_id = requester_->get_arrival().connection_id;
+  query.is_before_stage = !is_ticket_fixed_;
   return query;
 }
 
@@ -149,20 +213,20 @@ Task<Status> ArrivalOrder::update_summary() {
   }
 }
 
-Task<Status> ArrivalOrder::run_query() {
+Task<Status> ArrivalOrder::send_query(bool updates_summary) {
   Runtime& runtime = connection_.get_runtime();
   const Duration arrival_error =
       requester_ != nullptr ? requester_->get_arrival().max_time - arrival_time_ : Duration();
   const auto attempt = [&](const GroupRoute& route) {
-    summary_.begin_round(get_min_arrival_time(), route.changed_epoch);
+    if (updates_summary) summary_.begin_round(get_min_arrival_time(), route.changed_epoch);
     const auto send = [this, &route](HolderIndex slot) {
       return connection_.get_rpc_client().prepare_call(
           route.holders[slot].address, GetTagRequest{route.make_header(slot), *key_, make_query()},
           kReadRequestTimeout);
     };
-    const auto handle = [this, arrival_error](HolderIndex slot, const GetTagResponse& response) {
+    const auto handle = [=, this](HolderIndex slot, const GetTagResponse& response) {
       if (!response.is_synced) return ReplyOutcome::kRetry;
-      summary_.add_query_response(slot, response, entry_, arrival_error);
+      if (updates_summary) summary_.add_query_response(slot, response, entry_, arrival_error);
       return ReplyOutcome::kAccepted;
     };
     return run_owner_round(

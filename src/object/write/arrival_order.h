@@ -28,6 +28,17 @@ class ArrivalOrder {
 
   Requester* get_requester() const { return requester_; }
 
+  // For an ordered write that must read before its stage. From feature version 5, it fixes the
+  // ticket, so that no later write passes meanwhile. It waits for those that replace the head.
+  Task<Status> take_ticket(ObjectKey key);
+  // The write counts as running during `step`, which must not stage or commit it.
+  template <class T>
+  Task<T> run_in_queue(Task<T> step) {
+    TaskScope scope;
+    scope.spawn(keep_running());
+    co_return co_await std::move(step);
+  }
+
   // Adds the ticket to `stage`. That is `proposal` until fix_ticket has been called.
   void prepare_stage(const GroupRoute& route, const TagProposal& proposal, TimePoint arrival_time,
                      PutWriteRequest& stage);
@@ -36,7 +47,7 @@ class ArrivalOrder {
   // returns true, run_query must follow.
   bool fix_ticket(const Tag& tag);
   // States the ticket to a write quorum.
-  Task<Status> run_query();
+  Task<Status> run_query() { return send_query(/*updates_summary=*/true); }
 
   // Returns whether the last stage or query lets an unconditional write commit now.
   bool may_commit() const { return !is_queued() || (is_summary_recent() && has_turn()); }
@@ -58,10 +69,13 @@ class ArrivalOrder {
  private:
   bool has_ticket() const;
   bool is_queued() const { return requester_ != nullptr && has_ticket(); }
+  bool is_queued_by_ticket() const;
   TimePoint get_min_arrival_time() const;
   bool is_summary_recent() const;
   bool has_turn() const;
   HistoryQuery make_query() const;
+  Task<Status> send_query(bool updates_summary);
+  Task<> keep_running();
   // Repeats run_query while its result may be an effect of its own delay.
   Task<Status> update_summary();
   Task<> wait_for_next_poll(TimePoint start_time);

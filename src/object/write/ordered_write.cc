@@ -46,8 +46,8 @@ Task<Status> OrderedWrite::commit_revision(const WriteRecord& base) {
 Task<Status> OrderedWrite::run_attempt(const GroupRoute& route) {
   const Result<Duration> stage_duration = co_await run_stage(route);
   DODECA_CO_RETURN_IF_ERROR(stage_duration);
-  auto decision = co_await arbiter_.choose_version(get_committed_record(), *stage_duration,
-                                                   requester_, arrival_order_);
+  auto decision = co_await arrival_order_.run_in_queue(
+      arbiter_.choose_version(get_committed_record(), *stage_duration, requester_, arrival_order_));
   DODECA_CO_RETURN_IF_ERROR(decision);
   version_ = std::move(decision->version);
   std::optional<WriteRecord>& upload_tombstone = decision->upload_tombstone;

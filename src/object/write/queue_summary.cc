@@ -37,6 +37,10 @@ void QueueSummary::add_stage_response(SlotIndex slot, const PutWriteResponse& re
 void QueueSummary::add_query_response(SlotIndex slot, const GetTagResponse& response,
                                       const QueueEntry& entry, Duration arrival_error) {
   const KeyHistory history = response.history.value_or(KeyHistory());
+  if (const std::optional<TagProposal>& proposal = history.concurrent_proposal)
+    round_.min_proposal.merge_proposal({proposal->epoch, proposal->time_ms + 1});
+  if (const std::optional<Tag>& tag = response.highest_tag)
+    round_.min_proposal.merge_proposal({tag->epoch, tag->counter + 1});
   if (history.unconditional_version_delay > arrival_error) round_.overwritten_slots.insert(slot);
   if (response.highest_tag > Tag{entry.ticket.epoch, entry.ticket.counter, entry.ticket.id})
     round_.superseded_slots.insert(slot);
@@ -56,6 +60,9 @@ void QueueSummary::add_state(SlotIndex slot, const QueueState& state,
                              const std::optional<Tag>& highest_tag) {
   round_.answered_slots.insert(slot);
   if (state.predecessor_count > 0) round_.preceded_slots.insert(slot);
+  if (state.has_replacing_predecessor) round_.replaced_slots.insert(slot);
+  round_.max_earlier_write_count =
+      std::max(round_.max_earlier_write_count, state.earlier_write_count);
   if (state.has_stalled_predecessor) round_.stalled_slots.insert(slot);
   if (state.has_pending_write) round_.pending_slots.insert(slot);
   round_.max_predecessor_count = std::max(round_.max_predecessor_count, state.predecessor_count);
@@ -101,6 +108,10 @@ int QueueSummary::count_predecessors() const {
   return round_.preceded_slots.size() < kSuspicionOwnerCount
              ? 0
              : static_cast<int>(std::min<std::uint32_t>(round_.max_predecessor_count, 1 << 16));
+}
+
+bool QueueSummary::has_replacing_predecessor() const {
+  return round_.replaced_slots.size() >= kSuspicionOwnerCount;
 }
 
 bool QueueSummary::has_stalled_predecessor() const {

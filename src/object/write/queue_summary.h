@@ -17,10 +17,15 @@ class QueueSummary {
                           Duration arrival_error);
 
   TimePoint get_start_time() const { return round_.start_time; }
+  // Returns the epoch and the counter of the lowest ticket above all that the query has found.
+  // Requires: it had HistoryQuery::is_before_stage.
+  const TagProposal& get_min_proposal() const { return round_.min_proposal; }
   // Returns the number of running writes for which the write must wait. The unconditional ones
   // count as one, because they run concurrently.
   int count_predecessors() const;
-  // For these two, see QueueState.
+  // For these four, see QueueState.
+  std::uint32_t count_earlier_writes() const { return round_.max_earlier_write_count; }
+  bool has_replacing_predecessor() const;
   bool has_stalled_predecessor() const;
   bool has_pending_write() const;
   // For an ordered write with `ticket`. Returns nothing if no earlier write can have a commit.
@@ -40,13 +45,16 @@ class QueueSummary {
     SlotSet answered_slots;
     SlotSets inconclusive_slots;
     SlotSet preceded_slots;
+    SlotSet replaced_slots;
     SlotSet stalled_slots;
     SlotSet pending_slots;
     SlotSet overwritten_slots;
     SlotSet superseded_slots;
     std::uint32_t max_predecessor_count = 0;
+    std::uint32_t max_earlier_write_count = 0;
     std::vector<Ticket> max_earlier_tickets;
     std::set<Ticket> stalled_tickets;
+    TagProposal min_proposal;
   };
 
   void add_state(SlotIndex slot, const QueueState& state, const std::optional<Tag>& highest_tag);

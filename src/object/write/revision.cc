@@ -14,10 +14,12 @@ constexpr int kMaxAttemptCount = 32;
 Task<Result<ObjectAttributes>> run_attempts(ReadContext& context, PendingWriteFinisher& finisher,
                                             WriteRecord base, RevisionKind kind,
                                             AttributeUpdate update, ArrivalOrder& order) {
+  DODECA_CO_RETURN_IF_ERROR(co_await order.take_ticket(base.key));
   Status status;
   for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
     // A link to the blobs of a superseded version would make the owners decode them again.
-    Result<ReadResult> latest = co_await read_latest_version(context, base.key, kEmptyRange);
+    Result<ReadResult> latest =
+        co_await order.run_in_queue(read_latest_version(context, base.key, kEmptyRange));
     DODECA_CO_RETURN_IF_ERROR(latest);
     if (!status && latest->record.blobs == base.blobs &&
         has_same_content(latest->record.version->tag, base.version->tag)) {

@@ -1,11 +1,11 @@
 #include "object/write/staged_write.h"
 
-#include "cluster/clock_round.h"
 #include "map/availability.h"
 #include "object/rounds/stage_round.h"
 #include "object/rounds/write_id.h"
 #include "object/versioning/head_refresh.h"
 #include "object/versioning/version_label.h"
+#include "object/write/write_preparation.h"
 #include "record/staged_expiry.h"
 #include "record/version_date.h"
 
@@ -48,27 +48,15 @@ WriteRecord StagedWrite::get_committed_record() const {
   WriteRecord record = record_;
   record.version = version_;
   record.is_staged_deletion = false;
+  record.ticket = {};
   if (connection_.get_map()->header.feature_version < kFeatureVersion4)
     pack_superseded_date(record.version->attributes);
   return record;
 }
 
 Task<Status> StagedWrite::begin_under_active_placement() {
-  const TimePoint deadline = connection_.get_runtime().get_time() + kRetryTimeout;
-  DODECA_CO_RETURN_IF_ERROR(co_await wait_for_placement(connection_, deadline));
-  // The epoch of an outdated map may already be below the write horizon.
-  Status status;
-  TimePoint start_time;
-  do {
-    start_time = connection_.get_runtime().get_time();
-    status = co_await connection_.fetch_recent_map(start_time + kProbeTimeout);
-  } while (connection_.get_pause_detector().is_caused_by_pause(status, start_time));
-  DODECA_CO_RETURN_IF_ERROR(status);
-  if (record_.begin_epoch == 0) {
-    if (needs_cluster_time(connection_))
-      DODECA_CO_RETURN_IF_ERROR(co_await read_cluster_time(connection_, record_.key));
-    correct_id_timestamp(record_.id, connection_.get_clock());
-  }
+  DODECA_CO_RETURN_IF_ERROR(co_await refresh_map_and_clock(connection_, record_.key));
+  if (record_.begin_epoch == 0) correct_id_timestamp(record_.id, connection_.get_clock());
   record_.begin_epoch = connection_.get_map()->epoch;
   co_return Status{};
 }
@@ -141,6 +129,11 @@ Task<Result<Duration>> StagedWrite::run_stage(const GroupRoute& route) {
   if (!has_tag() && counts_as_arrival_) request.request_age = start_time - *transfer_.arrival_time;
   arrival_order_.prepare_stage(route, dating_.compute_proposal(route, Tag(), version_),
                                *transfer_.arrival_time, request);
+  // An owner keeps the record of the first stage that it gets.
+  if (!transfer_.is_repeated && needs_stored_ticket()) {
+    const Ticket& ticket = request.queue_entry->ticket;
+    request.record.ticket = record_.ticket = VersionId{ticket.epoch, ticket.counter, ticket.id};
+  }
   DODECA_CO_RETURN_IF_ERROR(co_await run_stage_round(connection_, route, transfer_,
                                                      std::move(request), observe_response));
   const Duration duration = connection_.get_runtime().get_time() - start_time;

@@ -51,6 +51,8 @@ class StagedWrite : public ObjectWriter {
   virtual Task<Status> run_attempt(const GroupRoute& route) = 0;
   // Requires: the write has a tag, and has failed with `error`.
   virtual bool may_take_effect(const Error& error) const = 0;
+  // Returns whether a commit under the present map requires a stage with WriteRecord::ticket.
+  virtual bool needs_stored_ticket() const { return false; }
 
   Task<Status> begin_under_active_placement();
   // Stages the record, also if it has no blobs, because the validation of cached versions relies on

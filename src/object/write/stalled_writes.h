@@ -22,4 +22,9 @@ struct EarlierWrites {
 Task<Status> void_stalled_writes(ClusterConnection& connection, ObjectKey key, EarlierWrites writes,
                                  Epoch begin_epoch);
 
+// Precedes a link from the head with `head_tag` to the earlier version `latest_id`, if any.
+// Afterwards each write between those two has entered the history of `key`, or never does.
+Task<Status> void_superseded_writes(ClusterConnection& connection, ObjectKey key,
+                                    std::optional<VersionId> latest_id, Tag head_tag);
+
 }  // namespace dodeca

@@ -5,6 +5,7 @@
 #include "object/read/quorum_read.h"
 #include "object/rounds/commit_round.h"
 #include "object/rounds/notice_round.h"
+#include "object/rounds/stage_round.h"
 #include "object/rounds/write_back_round.h"
 #include "object/versioning/version_label.h"
 #include "record/acceptance.h"
@@ -30,14 +31,19 @@ Task<Status> TwoRoundWrite::run_attempt(const GroupRoute& route) {
   if (phase_ == Phase::kCommitting) {
     DODECA_CO_RETURN_IF_ERROR(co_await check_repeated_commit());
   } else {
-    if (requester_ != nullptr) DODECA_CO_RETURN_IF_ERROR(co_await requester_->check_cancellation());
-    if (!arrival_order_.may_commit()) {
-      const Result<ArrivalOrder::Position> position =
-          co_await arrival_order_.find_position(/*is_cancellable=*/true);
-      DODECA_CO_RETURN_IF_ERROR(position);
-      if (*position == ArrivalOrder::Position::kOverwritten)
-        co_return co_await finish_as_overwritten(route);
-    }
+    // Versioning can be enabled during these steps.
+    do {
+      if (lacks_stored_ticket()) DODECA_CO_RETURN_IF_ERROR(co_await store_ticket(route));
+      if (requester_ != nullptr)
+        DODECA_CO_RETURN_IF_ERROR(co_await requester_->check_cancellation());
+      if (!arrival_order_.may_commit()) {
+        const Result<ArrivalOrder::Position> position =
+            co_await arrival_order_.find_position(/*is_cancellable=*/true);
+        DODECA_CO_RETURN_IF_ERROR(position);
+        if (*position == ArrivalOrder::Position::kOverwritten)
+          co_return co_await finish_as_overwritten(route);
+      }
+    } while (lacks_stored_ticket());
     if (requester_ != nullptr) DODECA_CO_RETURN_IF_ERROR(requester_->check_label());
     label_version(*connection_.get_map(), record_.key, version_);
   }
@@ -57,7 +63,37 @@ Task<Status> TwoRoundWrite::run_attempt(const GroupRoute& route) {
     if (!needs_head_refresh(*connection_.get_map(), record, transfer_.highest_tag))
       send_saved_notice(connection_, route, std::move(record));
   }
+  if (ticket_record_) send_record(connection_, route, make_withdrawal(*ticket_record_));
   co_return Status{};
+}
+
+bool TwoRoundWrite::needs_stored_ticket() const {
+  const ClusterMap& map = *connection_.get_map();
+  const BucketVersioning* versioning = map.find_versioning(record_.key.bucket);
+  return versioning != nullptr && versioning->is_enabled && record_.key.kind == KeyKind::kObject &&
+         map.header.feature_version >= kFeatureVersion5;
+}
+
+bool TwoRoundWrite::lacks_stored_ticket() const {
+  return needs_stored_ticket() && *record_.ticket != get_history_id(version_.tag, {}) &&
+         !is_ticket_record_stored_;
+}
+
+Task<Status> TwoRoundWrite::store_ticket(const GroupRoute& route) {
+  count_rare_path("write stores its raised ticket");
+  if (!ticket_record_) {
+    ticket_record_ = std::make_unique<WriteRecord>(
+        WriteRecord{.id = {record_.id.timestamp_us, connection_.get_runtime().generate_random()},
+                    .begin_epoch = record_.begin_epoch,
+                    .key = record_.key,
+                    .ticket = get_history_id(version_.tag, {})});
+  }
+  RecordTransfer transfer(connection_, /*may_be_stored=*/true);
+  DODECA_CO_RETURN_IF_ERROR(
+      co_await run_stage_round(connection_, route, transfer, {.record = *ticket_record_}));
+  is_ticket_record_stored_ = true;
+  // An ordered write that has listed the tickets meanwhile has entered the queue before this query.
+  co_return co_await arrival_order_.run_query();
 }
 
 // An owner that has restarted would accept a commit that the others refuse as overtaken.

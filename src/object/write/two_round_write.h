@@ -21,6 +21,11 @@ class TwoRoundWrite final : public StagedWrite {
   bool may_take_effect(const Error& /*error*/) const override {
     return phase_ == Phase::kCommitting;
   }
+  bool needs_stored_ticket() const override;
+  // Requires: the write has its tag.
+  bool lacks_stored_ticket() const;
+  // Stages a record without blobs whose ticket is the tag, and then repeats the last query.
+  Task<Status> store_ticket(const GroupRoute& route);
   // For the attempt after a fence. The commit of an earlier one may be on some owners.
   Task<Status> check_repeated_commit();
   // For a commit that owners have stored below a rebase. Fails unless it is the latest version.
@@ -29,6 +34,8 @@ class TwoRoundWrite final : public StagedWrite {
   Task<Status> finish_as_overwritten(const GroupRoute& route);
 
   ReadMark read_mark_;
+  std::unique_ptr<WriteRecord> ticket_record_;  // Of store_ticket.
+  bool is_ticket_record_stored_ = false;
 };
 
 }  // namespace dodeca

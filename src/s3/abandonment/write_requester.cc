@@ -73,11 +73,8 @@ Task<Status> WriteRequester::finish_request() {
                                      [this] { return runtime_.get_time(); });
   arrival_ = {now - std::max(age - kInputAgeResolution, Duration()),
               now - std::max(age - kMaxInputAgeError, Duration())};
-  // Such a client would not repeat a write that is refused only because its order is uncertain.
-  if (const Duration delay = exchange_.get_max_read_delay();
-      delay > 0s && !find_client_profile(request_).closes_after_request) {
-    arrival_->max_read_delay = delay;
-  }
+  arrival_->max_read_delay = exchange_.get_max_read_delay();
+  arrival_->connection_id = exchange_.get_connection_id();
   DODECA_CO_RETURN_IF_ERROR(check_connection());
   if (co_await exchange_.wait_for_hang_up(get_header_age(),
                                           upload_key_ ? kMinUploadCloseDelay : Duration())) {

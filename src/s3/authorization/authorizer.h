@@ -20,6 +20,7 @@ class Authorizer {
   // For each version or revision that the operation reads, of the request's object or of its copy
   // source. It also decides the tags that a copy takes over.
   S3Status authorize_object(const ObjectAttributes& attributes);
+  bool depends_on_object() const { return depends_on_object_; }
   // For a result that also reveals the tags or the lock of that version.
   S3Status authorize_attribute_read(std::string_view action_name,
                                     const ObjectAttributes& attributes) const;

@@ -9,8 +9,8 @@
 namespace dodeca::store {
 
 // The keys of the index that have no value: kIncomplete, kUnlinked, kGarbageWrite, kPartWrite,
-// kClosedUpload, kStagedExpiry and kLink. A change never reads the index, and one that is undone
-// before the write-back never reaches it.
+// kClosedUpload, kStagedExpiry, kStagedTicket and kLink. A change never reads the index, and one
+// that is undone before the write-back never reaches it.
 class IdSetTable {
  public:
   explicit IdSetTable(IndexReader& reader) : reader_(reader) {}

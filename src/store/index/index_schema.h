@@ -22,6 +22,7 @@ enum class KeyPrefix : char {
   kUploadKey = 'M',
   kPartKey = 'P',
   kPartWrite = 'Q',
+  kStagedTicket = 'R',
   kSegment = 'S',
   kSummary = 'T',
   kUnlinked = 'U',

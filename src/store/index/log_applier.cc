@@ -7,6 +7,7 @@
 #include "store/index/mutation_reads.h"
 #include "store/index/obsolete_stages.h"
 #include "store/index/staged_expiry_set.h"
+#include "store/index/staged_ticket_set.h"
 #include "store/index/upload_parts.h"
 #include "store/index/version_keys.h"
 
@@ -23,6 +24,12 @@ Status check_same_write(const WriteRecord& stored, const WriteRecord& record) {
   return make_error(ErrorCode::kInvalidArgument,
                     "write_id={:x}-{:x} is stored with another key, blob list or tag",
                     record.id.timestamp_us, record.id.random);
+}
+
+void set_stage_present(IndexTables& tables, GroupId group, const WriteRecord& record,
+                       bool is_present) {
+  set_staged_expiry_present(tables, group, record, is_present);
+  set_staged_ticket_present(tables, group, record, is_present);
 }
 
 bool is_removal(const LogRecord& record) {
@@ -203,7 +210,7 @@ Result<PutWriteResult> LogApplier::apply_write(ShardStatus& shard, const WriteRe
       // A checkpoint may have collected the head or the removal that had superseded it.
       if (version_key != nullptr && stored_record->version)
         register_version(shard, key, *stored_record);
-      if (record.version) set_staged_expiry_present(tables_, group, *stored_record, false);
+      if (record.version) set_stage_present(tables_, group, *stored_record, false);
       advance_write(shard, key, *entry.write, summarize_write(*stored_record), record, location);
     }
   }
@@ -253,7 +260,7 @@ void LogApplier::insert_write(ShardStatus& shard, ObjectKeyEntry& key, const Wri
     ++key.staged_write_count;
   }
   set_part_write_present(tables_, group, record, true);
-  set_staged_expiry_present(tables_, group, record, true);
+  set_stage_present(tables_, group, record, true);
 
   WriteEntry& write = tables_.modify_entry(group, record.id).write.emplace();
   write.incomplete_blob_count = std::ranges::count_if(record.blobs, [&](const BlobReference& blob) {
@@ -295,7 +302,7 @@ void LogApplier::remove_write(ShardStatus& shard, WriteId id, RemovalOptions opt
   update_summaries(shard, summarize_write(record), -1);
   tables_.usage.remove_record(shard.id, record);
   set_part_write_present(tables_, group, record, false);
-  set_staged_expiry_present(tables_, group, record, false);
+  set_stage_present(tables_, group, record, false);
   ObjectKeyEntry& key = tables_.object_keys.modify_value(make_object_key(record.key, group));
   if (record.version) {
     erase_from_entries(shard, key, record);

@@ -190,12 +190,16 @@ void code_format_4_fields(Coder& coder, auto& record) {
        !version->extension.is_default() || !version->attributes.lock.is_default());
   if constexpr (Coder::kIsDecoder) record.unpack_fields();
   if (!coder.code_continuation(has_version_fields || !record.origin.is_default() ||
-                               !record.key.version_id.is_default())) {
+                               !record.key.version_id.is_default() ||
+                               (!version && !record.ticket.is_default()))) {
     return;
   }
   coder.code_unless(record.key.version_id, {});
   coder.code_unless(record.origin, {});
-  if (!version) return;
+  if (!version) {
+    if (coder.code_continuation(!record.ticket.is_default())) coder.code_value(record.ticket);
+    return;
+  }
   coder.code_unless(version->kind, inferred_kind);
   coder.code_unless(version->extension, {});
   coder.code_unless(version->attributes.lock, {});
@@ -206,7 +210,7 @@ void code_format_4_fields(Coder& coder, auto& record) {
 template <class Coder>
 void code_write_record(Coder& coder, auto& record) {
   static_assert(
-      boost::pfr::tuple_size_v<WriteRecord> == 8 && boost::pfr::tuple_size_v<ObjectKey> == 6 &&
+      boost::pfr::tuple_size_v<WriteRecord> == 9 && boost::pfr::tuple_size_v<ObjectKey> == 6 &&
           boost::pfr::tuple_size_v<Version> == 5 && boost::pfr::tuple_size_v<ObjectAttributes> == 6,
       "append the new field to the end of this layout");
   coder.code_fixed(record.id);

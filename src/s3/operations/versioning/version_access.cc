@@ -99,6 +99,10 @@ Task<std::optional<S3Failure>> explain_read_error(Backend& backend, ObjectKey ke
   if (*head && !is_deleted(**head)) co_return std::nullopt;
   S3Failure failure = convert_read_error(error, key.name);
   if (!*head || !(*head)->extension->is_delete_marker) co_return failure;
+  // A listing of the versions does not refresh such a head after an interrupted removal.
+  const Result<WriteRecord> marker = co_await backend.find_version_client()->read_version(
+      make_version_key(key, get_version_id(*(*head)->extension)));
+  if (has_error_code(marker, ErrorCode::kNotFound)) co_return std::nullopt;
   co_return add_marker_headers(std::move(failure), **head);
 }
 
@@ -141,7 +145,12 @@ Task<S3Result<Version>> revise_object(OperationContext& context, AttributeUpdate
                                       RevisionKind kind) {
   // A repetition follows a deletion and a write of the key, or has read an outdated head.
   for (int attempt_count = 0; attempt_count < kMaxResolutionCount; ++attempt_count) {
-    const S3Result<WriteRecord> record = co_await read_record(context);
+    // Later writes could pass the request during a read that precedes its ticket.
+    const bool needs_record = !is_versioned(context.backend, context.bucket_id) ||
+                              context.request.find_parameter("versionId") ||
+                              context.access.depends_on_object();
+    S3Result<WriteRecord> record = WriteRecord{.key = context.get_object_key()};
+    if (needs_record) record = co_await read_record(context);
     DODECA_CO_RETURN_IF_ERROR(record);
     // The change may follow another base than `record`.
     S3Status authorization;

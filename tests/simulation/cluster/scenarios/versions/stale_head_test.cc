@@ -21,10 +21,11 @@ Task<Result<typename Request::Response>> call_owner(ClusterConnection& connectio
   co_return co_await connection.get_rpc_client().call(route.holders[slot].address, request, 10s);
 }
 
-Task<> revise_label(Machine& gateway, ObjectKey key, bool& has_finished) {
+Task<> revise_label(Machine& gateway, ObjectKey key, bool& has_finished,
+                    bool changes_label = true) {
   VersionClient client(*gateway.connection, *gateway.client);
-  const auto update = [](ObjectAttributes& attributes) {
-    attributes.metadata["label"] = "revised";
+  const auto update = [&](ObjectAttributes& attributes) {
+    if (changes_label) attributes.metadata["label"] = "revised";
     return true;
   };
   EXPECT_TRUE(co_await client.revise_version(std::move(key), update));
@@ -59,13 +60,14 @@ class StaleHeadTest : public testing::Test {
     return run_task(machine_.client->get_record(key)).value().version->attributes.metadata["label"];
   }
   // Returns a version of another name for each step at which its revision's gateway has crashed.
-  std::vector<ObjectKey> interrupt_revisions() {
+  std::vector<ObjectKey> interrupt_revisions(bool changes_label = true) {
     std::vector<ObjectKey> version_keys;
     bool has_finished = false;
     for (Duration delay = 1ms; !has_finished; delay += 1ms) {
       key_.name = std::to_string(delay / 1ms);
       version_keys.push_back(find_version_key(put_version()).value());
-      gateway_.process->spawn(revise_label(gateway_, version_keys.back(), has_finished));
+      gateway_.process->spawn(
+          revise_label(gateway_, version_keys.back(), has_finished, changes_label));
       cluster_.simulator.run_for(delay);
       cluster_.crash_machine(gateway_, CrashMode::kKill);
       cluster_.start_machine(gateway_);
@@ -90,6 +92,16 @@ class StaleHeadTest : public testing::Test {
 
 TEST_F(StaleHeadTest, HeadShowsEachRevisionThatAReadOfTheVersionHasReturned) {
   compare_with_heads(interrupt_revisions());
+}
+
+// Otherwise the usage counts the head and the revision.
+TEST_F(StaleHeadTest, ReadLinksARevisionThatHasChangedNothing) {
+  for (const ObjectKey& version_key : interrupt_revisions(/*changes_label=*/false)) {
+    const WriteRecord record = run_task(machine_.client->get_record(version_key)).value();
+    const WriteRecord head =
+        run_task(machine_.client->get_record(make_head_key(version_key))).value();
+    EXPECT_EQ(head.version->extension->is_link, record.key == version_key) << version_key.name;
+  }
 }
 
 TEST_F(StaleHeadTest, EightOwnersShowAVersionAsItsHeadDoes) {

@@ -56,6 +56,10 @@ class VersionScenarioTest : public testing::Test {
                   write_version(*gateway.client, key_, gateway.process->get_wall_time()))
         .value();
   }
+  Task<Result<VersionId>> remove_version(VersionId id) {
+    DODECA_CO_RETURN_IF_ERROR(co_await versions_.remove_version(make_version_key(key_, id)));
+    co_return id;
+  }
   bool has_version(const VersionId& id) {
     return run_task(versions_.read_version(make_version_key(key_, id))).has_value();
   }
@@ -117,24 +121,32 @@ TEST_F(VersionScenarioTest, GatewayThatMissedTheEnablingKeepsTheNullVersion) {
 }
 
 // The removal's link has a higher tag than the paused write, and its scan can miss that version.
+// The removal waits for the write during the short pause, and makes it void during the long one.
 TEST_F(VersionScenarioTest, PausedWriteIsTheLatestAfterTheRemovalOfALaterOne) {
   enable_versioning();
   Machine& gateway = *cluster_.get_gateways()[0];
-  put_version(gateway);
-  for (Duration delay = 0us;; delay += 500us) {
-    std::optional<Result<VersionId>> id;
-    gateway.process->spawn(
-        store_result(write_version(*gateway.client, key_, gateway.process->get_wall_time()), id));
-    cluster_.simulator.run_for(delay);
-    if (id) break;
-    cluster_.set_paused(gateway, true);
-    EXPECT_TRUE(run_task(versions_.remove_version(make_version_key(key_, put_version(machine_)))));
-    cluster_.set_paused(gateway, false);
-    cluster_.simulator.run_until([&] { return id.has_value(); }, 60s);
-    const VersionId expected_id = id.value().value();
-    const WriteRecord head = run_task(machine_.client->get_record(key_)).value();
-    ASSERT_TRUE(get_version_id(*head.version->extension) == expected_id)
-        << "delay_us=" << delay / 1us;
+  VersionId expected_id = put_version(gateway);
+  for (const Duration pause : {1s, 10s}) {
+    for (Duration delay = 0us;; delay += 500us) {
+      SCOPED_TRACE(fmt::format("pause_s={} delay_us={}", pause / 1s, delay / 1us));
+      std::optional<Result<VersionId>> id;
+      gateway.process->spawn(
+          store_result(write_version(*gateway.client, key_, gateway.process->get_wall_time()), id));
+      cluster_.simulator.run_for(delay);
+      const bool is_finished = id.has_value();
+      cluster_.set_paused(gateway, true);
+      std::optional<Result<VersionId>> removed_id;
+      machine_.process->spawn(store_result(remove_version(put_version(machine_)), removed_id));
+      cluster_.simulator.run_for(pause);
+      cluster_.set_paused(gateway, false);
+      ASSERT_TRUE(cluster_.simulator.run_until([&] { return id && removed_id; }, 60s));
+      ASSERT_TRUE(*removed_id);
+      ASSERT_TRUE(*id || pause == 10s);
+      expected_id = id->value_or(expected_id);
+      const WriteRecord head = run_task(machine_.client->get_record(key_)).value();
+      ASSERT_TRUE(get_version_id(*head.version->extension) == expected_id);
+      if (is_finished) break;
+    }
   }
 }
 

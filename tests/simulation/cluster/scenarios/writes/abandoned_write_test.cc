@@ -2,6 +2,8 @@
 
 #include "common/rare_path.h"
 #include "object/multipart/multipart.h"
+#include "object/rounds/notice_round.h"
+#include "object/rounds/write_id.h"
 #include "object/tails/linked_copy.h"
 #include "object/versioning/version_client.h"
 #include "object/versioning/version_listing.h"
@@ -526,6 +528,43 @@ class ContendedKeyTest : public DelayedWriteTest {
   int finished_count_ = 0;
 };
 
+// The gateway dates each of them by the last, and judges it from the start of its stall.
+TEST_F(DelayedWriteTest, PipelinedWriteIsRefusedOnlyAfterAWriteOfAnotherConnection) {
+  const auto write_pipelined = [&](Kind kind, std::uint64_t connection_id, TimePoint start_time) {
+    receive_request();
+    requester_.arrival.max_read_delay = gateway_.process->get_time() - start_time;
+    requester_.arrival.connection_id = connection_id;
+    return run_delayed_write(kind);
+  };
+  const TimePoint start_time = gateway_.process->get_time();
+  cluster_.simulator.run_for(1s);
+  for (const Kind kind : {Kind::kPut, Kind::kConditionalPut, Kind::kRevision, Kind::kPut})
+    EXPECT_TRUE(write_pipelined(kind, 1, start_time));
+  EXPECT_FALSE(write_pipelined(Kind::kPut, 2, start_time));
+  ASSERT_TRUE(write_promptly(Kind::kPut, "later"));
+  EXPECT_TRUE(write_pipelined(Kind::kPut, 1, gateway_.process->get_time()));
+  EXPECT_FALSE(write_pipelined(Kind::kPut, 1, start_time));
+}
+
+TEST_F(DelayedWriteTest, InterruptedConditionalWriteDoesNotUndoTheRemovalOfAnAbsentNullVersion) {
+  set_versioning(true);
+  set_versioning(false);
+  bool is_running = true;
+  for (Duration delay = 0s; is_running && !HasFailure(); delay += 1ms) {
+    target_.key = cluster_.make_key(std::to_string(++target_count_));
+    receive_request();
+    start_delayed_write(Kind::kConditionalPut);
+    cluster_.simulator.run_for(delay);
+    is_running = !status_;
+    cluster_.set_paused(gateway_, true);
+    cluster_.simulator.run_for(1500ms);
+    ASSERT_TRUE(remove_version(kNullVersionId));
+    cluster_.set_paused(gateway_, false);
+    std::ignore = finish_delayed_write();
+    EXPECT_EQ(read_label(), "deleted") << "delay_us=" << delay / 1us;
+  }
+}
+
 TEST_F(ContendedKeyTest, RefusesNoOrderedWrite) {
   run_writers([](int index) { return index % 8 == 0 ? Kind::kRevision : Kind::kConditionalPut; });
   EXPECT_THAT(error_counts_, testing::IsEmpty());
@@ -542,6 +581,26 @@ TEST_F(ContendedKeyTest, RefusesNoWriteOfAVersionedName) {
   run_writers([](int index) {
     return std::array{Kind::kPut, Kind::kConditionalPut, Kind::kRevision}[index % 3];
   });
+  EXPECT_THAT(error_counts_, testing::IsEmpty());
+}
+
+// A revision that finds the latest version removed waits for the refresh of the head.
+TEST_F(ContendedKeyTest, RefusesNoRevisionBesideRemovalsOnSlowDisks) {
+  set_versioning(true);
+  for (const Duration latency : {50ms, 100ms, 200ms}) {
+    for (Machine* node : cluster_.get_nodes())
+      node->disk->get_options().latency = {latency / 2, latency};
+    finished_count_ = 0;
+    gateway_.process->spawn(
+        write_until(gateway_, Kind::kRevision, gateway_.process->get_time() + 1000 * latency));
+    while (finished_count_ == 0) {
+      TestRequester requester(operator_.process->get_time());
+      const auto writer = operator_.client->begin_write(target_.key, {}, &requester);
+      ASSERT_TRUE(run_task(writer->commit({})));
+      const Status status = remove_version(get_version_id(*writer->get_version().extension));
+      ASSERT_TRUE(status) << status.error().message;
+    }
+  }
   EXPECT_THAT(error_counts_, testing::IsEmpty());
 }
 
@@ -608,8 +667,12 @@ class UnreachableCommitTest : public DelayedWriteTest,
   }
   ~UnreachableCommitTest() override { rare_path_counts = nullptr; }
 
-  void fail_write(Kind kind) {
+  void fail_write(Kind kind, bool raises_ticket = false) {
     create_target();
+    if (raises_ticket) stage_high_ticket();
+    fail_write_of_target(kind);
+  }
+  void fail_write_of_target(Kind kind) {
     receive_request();
     requester_.is_abandoned = [&] {
       MachineList others(nodes_.begin() + 1, nodes_.end());
@@ -621,6 +684,21 @@ class UnreachableCommitTest : public DelayedWriteTest,
     start_delayed_write(kind);
     cluster_.simulator.run_for(kRunningWriteTimeout + 100ms);
     requester_.is_abandoned = nullptr;
+  }
+  void crash_failed_writer() {
+    cluster_.crash_machine(gateway_, CrashMode::kKill);
+    status_ = make_error(ErrorCode::kUnavailable, "the gateway has crashed");
+    cluster_.start_machine(gateway_);
+  }
+  // Leaves a ticket that is ahead of all clocks in the queue of the target.
+  void stage_high_ticket() {
+    const GroupRoute route = make_route(*operator_.connection, target_.key);
+    WriteRecord record{draw_write_id(*operator_.process), route.map_epoch, target_.key};
+    const std::uint64_t counter =
+        (operator_.process->get_wall_time() + 5min).time_since_epoch() / 1ms;
+    notify_owners(*operator_.connection, route,
+                  PutWriteRequest{.record = record, .proposal = {{route.map_epoch, counter}}});
+    cluster_.simulator.run_for(100ms);
   }
   void heal_partition() {
     cluster_.remove_partition(partition_);
@@ -647,6 +725,15 @@ class UnreachableCommitTest : public DelayedWriteTest,
   void resume_later_write() {
     cluster_.set_paused(later_gateway_, false);
     ASSERT_TRUE(cluster_.wait_until([&] { return other_status_.has_value(); }, 30s));
+  }
+  MachineList get_three_nodes() const { return {nodes_.begin() + 1, nodes_.begin() + 4}; }
+  Result<WriteRecord> read_null_version_without(const MachineList& unreachable_machines) {
+    partition_ = cluster_.add_partition({{&operator_}, unreachable_machines});
+    Result<WriteRecord> record =
+        run_task(operator_.client->get_record(make_version_key(target_.key, kNullVersionId)));
+    cluster_.remove_partition(partition_);
+    cluster_.simulator.run_for(5s);
+    return record;
   }
   bool is_listed() {
     const ListQuery query{.bucket = target_.key.bucket, .prefix = target_.key.name};
@@ -701,24 +788,91 @@ TEST_P(UnreachableCommitTest, DoesNotReplaceARevisionAfterAChangeOfTheVersioning
 }
 
 TEST_P(UnreachableCommitTest, DoesNotReplaceThemAfterTheOwnersHaveRestarted) {
-  for (const Kind later_kind : {Kind::kConditionalPut, Kind::kRevision}) {
-    fail_write(Kind::kPut);
-    cluster_.crash_machine(gateway_, CrashMode::kKill);
-    status_ = make_error(ErrorCode::kUnavailable, "the gateway has crashed");
-    restart_owners();
-    ASSERT_TRUE(write_promptly(later_kind, "later"));
-    heal_partition();
-    const std::size_t version_count = count_versions();
-    if (GetParam() != Versioning::kEnabled) {
-      EXPECT_EQ(version_count, 1);
+  for (const bool raises_ticket : {false, true}) {
+    for (const Kind later_kind : {Kind::kConditionalPut, Kind::kRevision}) {
+      SCOPED_TRACE(
+          fmt::format("raises_ticket={} later_kind={}", raises_ticket, to_integer(later_kind)));
+      fail_write(Kind::kPut, raises_ticket);
+      if (raises_ticket && GetParam() == Versioning::kEnabled)
+        EXPECT_GT(std::exchange(path_counts_["write stores its raised ticket"], 0), 0);
+      crash_failed_writer();
+      restart_owners();
+      ASSERT_TRUE(write_promptly(later_kind, "later"));
+      heal_partition();
+      const bool adds_version = GetParam() == Versioning::kEnabled && later_kind != Kind::kRevision;
+      EXPECT_EQ(count_versions(), adds_version ? 2 : 1);
       EXPECT_EQ(read_label(), "later");
-    } else if (later_kind == Kind::kConditionalPut) {
-      EXPECT_EQ(read_label(), "later");
-    } else {
-      EXPECT_KNOWN_BUG("L101", read_label() == "later");
     }
-    cluster_.start_machine(gateway_);
-    cluster_.simulator.run_for(5s);
+  }
+}
+
+TEST_P(UnreachableCommitTest, DoesNotAppearAfterTheRemovalOfALaterVersion) {
+  if (GetParam() != Versioning::kEnabled) return;
+  for (const Kind kind : {Kind::kPut, Kind::kDeletion}) {
+    fail_write(kind);
+    ASSERT_TRUE(write_promptly(kind, "later"));
+    const auto later = run_task(operator_.client->get_highest_version(target_.key)).value();
+    ASSERT_TRUE(remove_version(get_version_id(*later->extension)));
+    heal_partition();
+    EXPECT_EQ(count_versions(), 1);
+    EXPECT_EQ(read_label(), "first");
+  }
+}
+
+TEST_P(UnreachableCommitTest, DoesNotReplaceARestoredVersion) {
+  if (GetParam() != Versioning::kEnabled) return;
+  fail_write(Kind::kDeletion);
+  const WriteRecord source = run_task(operator_.client->get_record(target_.key)).value();
+  ASSERT_TRUE(
+      run_task(versions_.restore_version(source, [](const ObjectAttributes*) { return true; })));
+  heal_partition();
+  EXPECT_EQ(count_versions(), 2);
+  EXPECT_EQ(read_label(), "first");
+}
+
+TEST_P(UnreachableCommitTest, DoesNotAppearAfterTheEnablingAndARemoval) {
+  if (GetParam() == Versioning::kEnabled) return;
+  fail_write(Kind::kPut);
+  set_versioning(true);
+  ASSERT_TRUE(write_promptly(Kind::kPut, "later"));
+  const auto later = run_task(operator_.client->get_highest_version(target_.key)).value();
+  ASSERT_TRUE(remove_version(get_version_id(*later->extension)));
+  heal_partition();
+  EXPECT_EQ(count_versions(), 1);
+  EXPECT_KNOWN_BUG("L101", read_label() == "first");
+}
+
+// The failed write spreads below the rebase of the head, and no owner then has a stage or ticket.
+TEST_P(UnreachableCommitTest, DoesNotReplaceAWriteThatFollowsAnInterruptedRebase) {
+  for (const Kind later_kind : {Kind::kConditionalPut, Kind::kRevision}) {
+    bool is_running = true;
+    for (Duration delay = 0s; is_running && !HasFailure(); delay += 4ms) {
+      SCOPED_TRACE(fmt::format("later_kind={} delay_us={}", to_integer(later_kind), delay / 1us));
+      fail_write(Kind::kPut);
+      is_running = pause_during_rebase(delay);
+      cluster_.crash_machine(later_gateway_, CrashMode::kKill);
+      cluster_.start_machine(later_gateway_);
+      crash_failed_writer();
+      heal_partition();
+      restart_owners();
+      const bool is_enabled = GetParam() == Versioning::kEnabled;
+      std::string base_label;
+      const auto record_base = [&](const ObjectAttributes* base) {
+        base_label = base->metadata.at("label");
+        return true;
+      };
+      if (later_kind == Kind::kRevision) {
+        const Status status = write_promptly(later_kind, "last");
+        ASSERT_TRUE(status) << status.error().message;
+      } else {
+        TestRequester requester(operator_.process->get_time());
+        const auto writer = operator_.client->begin_write(target_.key, record_base, &requester);
+        ASSERT_TRUE(run_task(writer->commit({.metadata = {{"label", "last"}}})));
+        if (is_enabled) EXPECT_EQ(count_versions(), base_label == "delayed" ? 3 : 2);
+      }
+      count_versions();
+      EXPECT_EQ(read_label(), "last");
+    }
   }
 }
 
@@ -748,6 +902,41 @@ TEST_P(UnreachableCommitTest, NoReadOfEightOwnersSeesAWriteThatARebaseUndoes) {
     if (label == "deleted") EXPECT_EQ(read_label(), "deleted");
   }
   EXPECT_THAT(labels, testing::ElementsAre("deleted", "first", "later"));
+}
+
+TEST_P(UnreachableCommitTest, NullVersionIsReadableAfterAnInterruptedRebase) {
+  if (GetParam() != Versioning::kSuspended) return;
+  for (const MachineList& machines : {get_three_nodes(), cluster_.get_monitors()}) {
+    bool is_running = true;
+    for (Duration delay = 0s; is_running && !HasFailure(); delay += 3ms) {
+      SCOPED_TRACE(fmt::format("delay_us={}", delay / 1us));
+      fail_write(Kind::kPut);
+      is_running = pause_during_rebase(delay);
+      heal_partition();
+      const Result<WriteRecord> null_version = read_null_version_without(machines);
+      ASSERT_TRUE(null_version) << null_version.error().message;
+      EXPECT_EQ(null_version->version->attributes.metadata.at("label"), read_label());
+      resume_later_write();
+    }
+  }
+}
+
+TEST_P(UnreachableCommitTest, NullVersionBelowANumberedOneIsReadableAfterAnInterruptedRebase) {
+  if (GetParam() != Versioning::kEnabled) return;
+  int refusal_count = 0;
+  bool is_running = true;
+  for (Duration delay = 0s; is_running; delay += 3ms) {
+    set_versioning(true);
+    create_target();
+    set_versioning(false);
+    fail_write_of_target(Kind::kPut);
+    is_running = pause_during_rebase(delay);
+    heal_partition();
+    const Result<WriteRecord> null_version = read_null_version_without(get_three_nodes());
+    refusal_count += has_error_code(null_version, ErrorCode::kUnavailable) ? 1 : 0;
+    resume_later_write();
+  }
+  EXPECT_KNOWN_BUG("G109", refusal_count == 0);
 }
 
 // The horizon passes the failed deletion, or also the rebase.
