@@ -127,7 +127,8 @@ Task<Status> prepare_fast_directory(const StoreLayout& data, const DirectoryCont
 Task<Status> remove_moved_files(Directory& directory, const DirectoryContent& content) {
   if (content.has_name(kIndexName))
     DODECA_CO_RETURN_IF_ERROR(co_await directory.remove_index(kIndexName));
-  for (const char* name : {WriteJournal::kFileName, ReserveFile::kFileName}) {
+  for (const char* name :
+       {WriteJournal::kFileName, ReserveFile::kFileName, ReserveFile::kStartFileName}) {
     if (content.has_name(name)) DODECA_CO_RETURN_IF_ERROR(co_await directory.remove_file(name));
   }
   co_return co_await directory.sync();

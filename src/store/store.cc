@@ -38,12 +38,9 @@ Task<Result<std::unique_ptr<Store>>> start_store(Runtime& runtime, StoreLayout l
   co_return std::unique_ptr<Store>(std::move(store));
 }
 
-Task<Result<std::unique_ptr<Store>>> open_layout(Runtime& runtime, StoreLayout layout,
-                                                 StoreOptions options) {
+Task<Result<std::unique_ptr<Store>>> start_or_rebuild_store(Runtime& runtime, StoreLayout layout,
+                                                            StoreOptions options) {
   Directory& directory = layout.get_log_directory();
-  // Opening the index writes to the file system, which may be full. A failure recurs there.
-  store::ReserveFile reserve_file(directory, options.reserve_file_bytes);
-  std::ignore = co_await reserve_file.adjust_allocation();
   const bool is_rebuild_requested =
       (co_await directory.open_file(kRebuildIndexFileName, OpenMode::kExisting)).has_value();
   if (!is_rebuild_requested) {
@@ -53,6 +50,19 @@ Task<Result<std::unique_ptr<Store>>> open_layout(Runtime& runtime, StoreLayout l
   }
   DODECA_CO_RETURN_IF_ERROR(co_await discard_index(directory));
   co_return co_await start_store(runtime, layout, options);
+}
+
+Task<Result<std::unique_ptr<Store>>> open_layout(Runtime& runtime, StoreLayout layout,
+                                                 StoreOptions options) {
+  // Opening the index writes to the file system, which may be full. A failure recurs there.
+  store::ReserveFile reserve_file(
+      layout.get_log_directory(), options.reserve_file_bytes,
+      layout.fast_directory != nullptr ? options.fast_capacity_bytes : options.capacity_bytes);
+  std::ignore = co_await reserve_file.adjust_allocation();
+  std::ignore = co_await reserve_file.begin_start();
+  auto store = co_await start_or_rebuild_store(runtime, layout, options);
+  std::ignore = co_await reserve_file.finish_start();
+  co_return store;
 }
 
 Task<Status> settle_store(Runtime& runtime, StoreLayout layout, StoreOptions options) {
@@ -76,11 +86,8 @@ VersionSummary summarize_version(const WriteRecord& record) {
 }
 
 std::uint64_t get_reserve_file_size(std::uint64_t capacity_bytes) {
-  constexpr std::uint64_t kIndexOpeningBytes = 512 << 10;
-  // The start copies up to a whole journal into the segments.
-  const std::uint64_t start_bytes =
-      store::SpaceBudget(capacity_bytes, 0).get_journal_size() + kIndexOpeningBytes;
-  return std::max(start_bytes, std::clamp<std::uint64_t>(capacity_bytes / 512, 1 << 20, 512 << 20));
+  return std::max(store::ReserveFile::get_start_size(capacity_bytes),
+                  std::clamp<std::uint64_t>(capacity_bytes / 512, 1 << 20, 512 << 20));
 }
 
 Task<Status> format_store(Directory& directory, DiskIdentity identity) {

@@ -76,7 +76,7 @@ StoreContext::StoreContext(Runtime& store_runtime, const StoreLayout& layout,
       budget(
           layout.fast_directory != nullptr ? options.fast_capacity_bytes : options.capacity_bytes,
           options.reserve_file_bytes),
-      reserve_file(directory, options.reserve_file_bytes) {
+      reserve_file(directory, options.reserve_file_bytes, budget.get_capacity()) {
   if (layout.fast_directory != nullptr) slow_tier.emplace(options);
 }
 

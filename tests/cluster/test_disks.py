@@ -8,7 +8,7 @@ import resource
 import shutil
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -241,6 +241,29 @@ def test_only_one_clone_of_a_disk_serves(cluster: ObservedCluster, scratch_direc
         finally:
             cluster.stopped_names.add(NODE)
             process.kill()
+
+
+@pytest.mark.parametrize("mount", [mount_tmpfs, mount_ext4])
+def test_node_starts_repeatedly_after_another_program_has_taken_its_reserve(
+    mounts: contextlib.ExitStack, start_cluster: ClusterFactory, scratch_directory: Path,
+    mount: Callable[[Path, int], contextlib.AbstractContextManager[Path]],
+) -> None:
+    cluster = start_cluster("--monitors=1", "--node-capacity=64MiB", "--groups=4")
+    file_system = mounts.enter_context(mount(scratch_directory / "disk", 32 * MIB))
+    cluster.control_processes("stop", NODE)
+    move_data_directory(cluster, NODE, file_system)
+    cluster.control_processes("start", NODE)
+    objects = cluster.create_objects()
+    objects.put_objects("object", [3 * KIB] * 40 + [2 * MIB])
+    cluster.verify_full_redundancy()
+    for index in range(3):
+        cluster.control_processes("kill", NODE)
+        (file_system / "data/reserve").unlink(missing_ok=True)
+        subprocess.run(["sync", "--file-system", file_system], check=True)
+        fill_file_system(file_system).rename(file_system / f"filler-{index}")
+        cluster.control_processes("start", NODE)
+    cluster.control_processes("kill", "r01n01", "r02n01", "r03n01", "r04n01")
+    objects.verify_objects()
 
 
 @pytest.mark.parametrize("cause", ["own-data", "other-program"])

@@ -155,17 +155,35 @@ TEST_F(WriteJournalTest, StoreWorksWithoutRoomForTheJournal) {
   EXPECT_EQ(count_lost_writes(), 0);
 }
 
-TEST_F(WriteJournalTest, ReserveFileSufficesToRestoreTheWholeRingOnAFullFileSystem) {
-  options.capacity_bytes = 1 << 30;
-  options.reserve_file_bytes = get_reserve_file_size(options.capacity_bytes);
-  ASSERT_TRUE(restart_store());
-  put_writes(60, 60'000);
-  crash_process(CrashMode::kKill);
-  // As if the background sync had not completed before a power loss.
-  SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
-  snapshot.files.at(kFirstSegment) = {};
-  disk.restore_snapshot(snapshot);
-  disk.get_options().capacity_bytes = disk.get_used_bytes();
+class FullJournalStartTest : public WriteJournalTest {
+ protected:
+  void fill_journal() {
+    options.capacity_bytes = 1 << 30;
+    options.reserve_file_bytes = get_reserve_file_size(options.capacity_bytes);
+    ASSERT_TRUE(restart_store());
+    put_writes(60, 60'000);
+    crash_process(CrashMode::kKill);
+  }
+  // Another program then takes all free space, including that of `removed_file`.
+  void lose_unsynced_segment(const std::string& removed_file) {
+    SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
+    snapshot.files.at(kFirstSegment) = {};
+    snapshot.files.erase(removed_file);
+    disk.restore_snapshot(snapshot);
+    disk.get_options().capacity_bytes = disk.get_used_bytes();
+  }
+};
+
+TEST_F(FullJournalStartTest, ReserveFileSufficesToRestoreTheWholeRingOnAFullFileSystem) {
+  fill_journal();
+  lose_unsynced_segment("reserve-for-start");
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(count_lost_writes(), 0);
+}
+
+TEST_F(FullJournalStartTest, RestoresTheWholeRingAfterAnotherProgramHasTakenTheReserve) {
+  fill_journal();
+  lose_unsynced_segment("reserve");
   ASSERT_TRUE(open_store());
   EXPECT_EQ(count_lost_writes(), 0);
 }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "store/space/reserve_file.h"
-
 namespace dodeca {
 namespace {
 
@@ -647,16 +645,7 @@ bool FaultInjector::fill_disk() {
   Machine& machine = draw_victim(MachineKind::kNode);
   if (machine.node == nullptr || machine.is_disk_full) return false;
   cluster_.set_free_bytes(machine, draw_choice(random_, {0, 4 << 10, 256 << 10}));
-  // If the node has already released its reserve file, the program takes that space too. A start
-  // can then lack the room to restore the write journal; see "Failures" in docs/storage-format.md.
-  if (!machine.has_faulty_slow_disk &&
-      std::ranges::count(machine.disk->list_file_names(), store::ReserveFile::kFileName) == 0) {
-    machine.permitted_exit_suffix = "is too full to write them again; free some space";
-  }
-  schedule_undo([this, &machine] {
-    cluster_.set_free_bytes(machine, std::nullopt);
-    if (std::exchange(machine.permitted_exit_suffix, std::nullopt)) cluster_.start_machine(machine);
-  });
+  schedule_undo([this, &machine] { cluster_.set_free_bytes(machine, std::nullopt); });
   return true;
 }
 
