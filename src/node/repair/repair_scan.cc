@@ -89,7 +89,10 @@ Task<Status> RepairScan::repair_page(const std::vector<WriteId>& ids) {
     status = result;
     if (has_error_code(result, ErrorCode::kNoSpace)) {
       shard_.backlog.set_refused_write(item.write.id);
-      context_.space_refusal.record_refusal(store_.get_usage(), context_.runtime.get_time());
+      const auto write = co_await store_.fetch_write(shard_.id, item.write.id);
+      if (!write || !*write) continue;
+      context_.space_refusal.record_refusal(get_piece_size((*write)->record.get_object_size()),
+                                            store_.get_usage(), context_.runtime.get_time());
     }
   }
   if (has_reached_refused_write_)
@@ -128,7 +131,8 @@ Task<Result<std::set<WriteId>>> RepairScan::start_repairs(const std::vector<Writ
     if (*is_skipped) continue;
     // Other writes are fetched even on a full disk, because their skip needs no space.
     if (shard_.backlog.is_refused_write(id) &&
-        context_.space_refusal.is_current(store_.get_usage(), context_.runtime.get_time())) {
+        context_.space_refusal.is_current(get_piece_size(record.get_object_size()),
+                                          store_.get_usage(), context_.runtime.get_time())) {
       has_reached_refused_write_ = true;
       break;
     }
