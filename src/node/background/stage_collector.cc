@@ -1,6 +1,7 @@
 #include "node/background/stage_collector.h"
 
 #include "object/consensus/commands/withdrawal.h"
+#include "record/tag_revision.h"
 
 namespace dodeca {
 namespace {
@@ -8,6 +9,10 @@ namespace {
 constexpr std::size_t kMaxStageCount = 16'384;
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kRetryDelay = 1min;
+constexpr Duration kLoadDelay = 10s;  // The catch-up comes first.
+// Limits the scan after a start to 1,280 records per second.
+constexpr std::size_t kScanPageSize = 64;
+constexpr Duration kPageInterval = 50ms;
 constexpr int kMaxFailureCount = 4;
 
 }  // namespace
@@ -16,6 +21,7 @@ StageCollector::StageCollector(ClusterConnection& connection, Store& store, Shar
     : connection_(connection), store_(store), table_(table) {
   table_.set_link_observer(
       [this](ShardId shard, const LinkChange& change) { observe_link(shard, change); });
+  tasks_.spawn(load_stages());
   tasks_.spawn(run_collection());
 }
 
@@ -26,6 +32,38 @@ void StageCollector::observe_link(ShardId shard, const LinkChange& change) {
     const TimePoint now = connection_.get_runtime().get_time();
     stages_.try_emplace(change.id, Stage{shard, now + kMinStageAge + shard.slot * kSlotDelay});
     stage_added_.notify_all();
+  }
+}
+
+Task<> StageCollector::load_stages() {
+  const std::vector<ShardId> shards = store_.list_shards();
+  co_await connection_.get_runtime().sleep_for(kLoadDelay);
+  for (const ShardId shard : shards) co_await load_shard_stages(shard);
+}
+
+Task<> StageCollector::load_shard_stages(ShardId shard) {
+  const ShardStatus* status = store_.find_shard(shard.group);
+  GarbageWrite first;
+  // Clients can add tombstones faster than the scan passes them.
+  for (std::uint64_t page_count =
+           status != nullptr ? (status->garbage_records.count + kScanPageSize - 1) / kScanPageSize
+                             : 0;
+       page_count > 0; --page_count) {
+    std::vector<WriteId> ids;
+    const auto page = co_await store_.run_lookups([&] {
+      ids.clear();
+      auto writes = store_.list_garbage_writes(shard, first, kScanPageSize);
+      for (const GarbageWrite& garbage : writes.value_or(std::vector<GarbageWrite>())) {
+        const auto write = store_.find_write(shard, garbage.id).value_or(std::nullopt);
+        if (write && !write->record.version && has_linked_blobs(write->record))
+          ids.push_back(garbage.id);
+      }
+      return writes;
+    });
+    if (!page || page->empty()) co_return;
+    for (const WriteId& id : ids) observe_link(shard, {id, /*is_staged=*/true});
+    first = {page->back().epoch, increment_id(page->back().id)};
+    co_await connection_.get_runtime().sleep_for(kPageInterval);
   }
 }
 

@@ -6,7 +6,7 @@
 namespace dodeca {
 
 // Ends the revisions and completions that stay staged, because their links would keep the space of
-// deleted objects until a checkpoint. It knows the stages that this process has stored.
+// deleted objects until a checkpoint.
 class StageCollector {
  public:
   // The owner of slot 0 acts after kMinStageAge, and each further one kSlotDelay later.
@@ -26,6 +26,9 @@ class StageCollector {
   };
 
   void observe_link(ShardId shard, const LinkChange& change);
+  // Finds the stages that earlier processes have stored.
+  Task<> load_stages();
+  Task<> load_shard_stages(ShardId shard);
   Task<> run_collection();
   // Returns the delay before the next attempt, if one is needed.
   Task<std::optional<Duration>> collect_stage(WriteId id, Stage& stage);

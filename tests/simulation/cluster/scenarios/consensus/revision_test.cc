@@ -237,7 +237,7 @@ TEST(InterruptedRevisionTest, SucceedsOnTenOwnersAfterALongPauseAtAnyStep) {
 }
 
 // The outcome depends on the order in which the two owners pull, so several pairs miss a deletion.
-TEST(InterruptedRevisionTest, DeletionThatTwoOwnersMissFreesThePieces) {
+void check_deletion_that_two_owners_miss(bool restarts_all_owners) {
   ScriptedCluster cluster({.group_count = 1});
   Machine& gateway = *cluster.get_gateways()[1];
   const MachineList owners = cluster.list_owners(cluster.make_key("key"));
@@ -264,10 +264,23 @@ TEST(InterruptedRevisionTest, DeletionThatTwoOwnersMissFreesThePieces) {
     for (Machine* node : owners) cluster.start_machine(*node);
     cluster.simulator.run_for(10s);
   }
+  if (restarts_all_owners) {
+    for (Machine* node : owners) cluster.crash_machine(*node, CrashMode::kKill);
+    for (Machine* node : owners) cluster.start_machine(*node);
+    cluster.simulator.run_for(20s);
+  }
   const auto is_empty = [](const Machine* node) {
     return node->node->get_store().find_shard(GroupId{0})->piece_bytes == 0;
   };
   EXPECT_TRUE(cluster.wait_until([&] { return std::ranges::all_of(owners, is_empty); }, 3min));
+}
+
+TEST(InterruptedRevisionTest, DeletionThatTwoOwnersMissFreesThePieces) {
+  check_deletion_that_two_owners_miss(/*restarts_all_owners=*/false);
+}
+
+TEST(InterruptedRevisionTest, DeletionFreesThePiecesAfterARestartOfAllOwners) {
+  check_deletion_that_two_owners_miss(/*restarts_all_owners=*/true);
 }
 
 TEST(RejectedWriteTest, FreesItsBytes) {
