@@ -301,20 +301,36 @@ TEST_F(FullClusterTest, OwnerWithoutRoomForASavedNoticeStaysAvailable) {
   EXPECT_TRUE(cluster_.wait_until([&] { return find_record().is_saved; }, 1min));
 }
 
-// Release 0.2.0 can leave this state: no reserve file, nothing to compact, and 240 KiB free.
-TEST(InheritedFullFileSystemTest, UpgradeNamesTheNodesUntilTheyGetSpace) {
-  ScriptedCluster cluster({.group_count = 1,
-                           .node_capacity_bytes = 16 << 20,
-                           .reserve_file_bytes = 1 << 20,
-                           .initial_feature_version = kFeatureVersion3});
-  for (int number = 0; number < 500; ++number)
-    ASSERT_TRUE(cluster.put_object(make_long_name(number), 2000));
-  // The nodes release their reserve files after the first round.
-  for (int round = 0; round < 2; ++round) {
-    for (Machine* node : cluster.get_nodes()) cluster.set_free_bytes(*node, 240 << 10);
-    cluster.simulator.run_for(1min);
+// Release 0.2.0 can leave this state: no reserve file, nothing to compact, and 240 KiB free. So can
+// another program that also takes the space of the reserve file.
+class InheritedFullFileSystemTest : public testing::Test {
+ protected:
+  void fill_file_systems(FeatureVersion version) {
+    ScriptedCluster& cluster = cluster_.emplace(ClusterOptions{.group_count = 1,
+                                                               .node_capacity_bytes = 16 << 20,
+                                                               .reserve_file_bytes = 1 << 20,
+                                                               .initial_feature_version = version});
+    for (int number = 0; number < 500; ++number)
+      ASSERT_TRUE(cluster.put_object(make_long_name(number), 2000));
+    // The nodes release their reserve files after the first round.
+    for (int round = 0; round < 2; ++round) {
+      for (Machine* node : cluster.get_nodes()) cluster.set_free_bytes(*node, 240 << 10);
+      cluster.simulator.run_for(1min);
+    }
+    ASSERT_EQ(cluster.read_object(make_long_name(0)), 2000);
   }
-  ASSERT_EQ(cluster.read_object(make_long_name(0)), 2000);
+
+  std::optional<ScriptedCluster> cluster_;
+};
+
+TEST_F(InheritedFullFileSystemTest, DeletionsFreeSpace) {
+  fill_file_systems(kLatestFeatureVersion);
+  EXPECT_KNOWN_BUG("H1", cluster_->delete_object(make_long_name(0)));
+}
+
+TEST_F(InheritedFullFileSystemTest, UpgradeNamesTheNodesUntilTheyGetSpace) {
+  fill_file_systems(kFeatureVersion3);
+  ScriptedCluster& cluster = *cluster_;
   const Refusal refusal =
       cluster.call_leader(RaiseFeatureVersionRequest{}).value().refusal.value_or(Refusal{});
   EXPECT_EQ(refusal.code, "NO_FREE_SPACE");
@@ -326,6 +342,19 @@ TEST(InheritedFullFileSystemTest, UpgradeNamesTheNodesUntilTheyGetSpace) {
   EXPECT_FALSE(cluster.call_leader(RaiseFeatureVersionRequest{}).value().refusal);
   for (int number = 0; number < 500; ++number)
     ASSERT_TRUE(cluster.delete_object(make_long_name(number))) << number;
+}
+
+TEST_F(FullClusterTest, WritesResumeAfterAllSmallObjectsAreDeletedWhileAnOwnerIsDown) {
+  set_quotas(kSlotCount, 2 << 20);
+  put_until_refused(8, 1);
+  Machine& owner = *cluster_.get_nodes().front();
+  cluster_.crash_machine(owner, CrashMode::kKill);
+  delete_saved_objects();
+  cluster_.simulator.run_for(3min);
+  EXPECT_KNOWN_BUG("H114", cluster_.put_object("new", kRowSize));
+  cluster_.start_machine(owner);
+  cluster_.simulator.run_for(3min);
+  EXPECT_TRUE(cluster_.put_object("new", kRowSize));
 }
 
 // Each also stores two registers, which stay until a checkpoint.
