@@ -66,4 +66,6 @@ safety failed. 33 seeds ended before their history checks, because a final compl
 Without the void list, the scripted test fails only on its count of refusals: the owners had removed the withdrawal, so the late commit linked the parts again.
 That an owner which still stores the withdrawal would acknowledge that commit is argued, not shown.
 
-**Limits.** The owners' lists are in memory, so a restart of all owners leaves the stage to a checkpoint. So do more than 128 void writes of one key.
+**Limits.** More than 128 void writes of one key leave the stage to a checkpoint.
+
+A restart of all owners did too, because their lists are in memory. A start now scans the garbage writes once, at 1,280 lookups per second. `DeletionFreesThePiecesAfterARestartOfAllOwners` failed without that.

@@ -201,7 +201,10 @@ In our run, with objects of 1,000 bytes and keys of 400, a client that repeated 
 | Remove the registers when the deletion is saved | Rejected by reading: a concurrent proposer learns its outcome from the acceptance, and only a checkpoint fences it |
 | Let the early horizon lag by seconds | Rejected by reading: it would fail the deletions in flight, and still need all 12 owners |
 
-`FullClusterTest.ConditionalDeletionsSucceedOnFullFileSystems` is expected to fail.
+Every margin is finite, so a fast client overruns it unless its deletions wait. What is left to try is both together: an early horizon that lags by about 5 s once owners refuse deletions, and a gateway that
+repeats a refused deletion with a new begin epoch until that checkpoint.
+
+`FullClusterTest.ConditionalDeletionsSucceedOnFullFileSystems` is expected to fail, as is `InheritedFullFileSystemTest.DeletionsFreeSpace` for a file system whose reserve is gone.
 
 ## Retained pieces of tiny objects
 

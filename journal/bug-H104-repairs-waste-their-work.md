@@ -23,7 +23,7 @@
 
 ## Costs
 
-- A full node can leave a small piece unfetched for 10 minutes although it would fit, because another shard's larger one was refused.
+- A full node left a small piece unfetched for 10 minutes although it fitted, because another shard's larger one was refused. A refusal now holds only for pieces that are at least as large.
 - A source reads for a stale request that it refused before. A batch with one absent block is still discarded after a fence.
 - The read-back keeps one set entry per linked blob of a shard.
 - A node that is pulling its records keeps the records of a deleted bucket for up to 10 minutes longer, unless it is full.

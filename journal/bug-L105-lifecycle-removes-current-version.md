@@ -15,3 +15,6 @@ See [expiry-order.md](expiry-order.md). Before `dodeca cluster upgrade`, only th
 With `NewerNoncurrentVersions` 100, a pass over 300 versions took 32 to 43 s instead of 6.5 s on a loaded machine, whether it checked them in turn or concurrently.
 An index of the clients' staged removals would replace those reads by two listings; it is not built.
 A pass that finds a successor missing leaves the name, and is repeated after an hour.
+
+**A failed attempt.** One small round, which asks 8 owners for a successor's tag and stages, replaced the settlement and the read of each unchanged successor. The pass took 26 and 28 s, against 25 and 30 s without it,
+6.6 s in 0.4.0, and 6.6 to 8.4 s with one kept version. So it was dropped. Our guess is that the burst makes the nodes of a loaded machine poll on a grid, which slows every later round; that was not tested.
