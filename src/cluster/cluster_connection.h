@@ -8,6 +8,8 @@
 
 namespace dodeca {
 
+inline constexpr Duration kMaxRecentMapAge = 1s;
+
 class WriteFlowControl;
 
 struct ConnectionOptions {
@@ -51,7 +53,7 @@ class ClusterConnection {
   Task<Status> fetch_epoch(Epoch epoch, TimePoint deadline, std::optional<Address> peer = {});
   // Waits for a map that includes every change committed before the call.
   Task<Status> refresh_map(TimePoint deadline);
-  // Waits for a map that a quorum of the monitors had within the last second. Needs no leader, and
+  // Waits for a map that a quorum of the monitors had within kMaxRecentMapAge. Needs no leader, and
   // no request while writes keep the majority probe running.
   Task<Status> fetch_recent_map(TimePoint deadline);
 

@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kMaxDeltaCount = 1024;
 constexpr std::size_t kMaxDeltaBytes = 1 << 20;
 constexpr Duration kMaxWait = 60s;
+constexpr Duration kReceiptSampleInterval = 1s;
+constexpr std::size_t kMaxReceiptSampleCount = 4096;
 
 // A catch-up commits many maps that only shorten NodeInfo::incomplete_groups.
 bool affects_all_groups(const ClusterMap& map, const MapDelta& delta) {
@@ -46,6 +48,7 @@ void MapHistory::publish_map(ClusterMap map, const BucketConfigurations& configu
 
 void MapHistory::replace_history(ClusterMap map, const BucketConfigurations& configurations) {
   configurations_.clear();
+  receipt_times_.clear();
   map_ = std::make_shared<ClusterMap>();
   lacks_access_keys_ = false;
   publish_map(std::move(map), configurations);
@@ -170,7 +173,22 @@ void MapHistory::set_feature_version_observer(std::function<void(FeatureVersion)
   if (feature_version_observer_) feature_version_observer_(observed_feature_version_);
 }
 
+TimePoint MapHistory::get_receipt_time(Epoch epoch) const {
+  const auto sample = receipt_times_.lower_bound(epoch);
+  return sample == receipt_times_.end() ? TimePoint::max() : sample->second;
+}
+
+void MapHistory::record_receipt_time() {
+  if (receipt_times_.size() >= 2) {
+    const auto last = std::prev(receipt_times_.end());
+    if (last->second - std::prev(last)->second < kReceiptSampleInterval) receipt_times_.erase(last);
+  }
+  receipt_times_.try_emplace(map_->epoch, runtime_.get_time());
+  if (receipt_times_.size() > kMaxReceiptSampleCount) receipt_times_.erase(receipt_times_.begin());
+}
+
 void MapHistory::notify_change(const MapChange& change) {
+  record_receipt_time();
   snapshot_ = {};
   if (feature_version_observer_ && map_->header.feature_version > observed_feature_version_) {
     observed_feature_version_ = map_->header.feature_version;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "protocol/monitor_protocol.h"
 #include "rpc/rpc.h"
@@ -52,6 +53,8 @@ class MapHistory {
   // `observer` runs at once, and before the other observer whenever the feature version rises.
   void set_feature_version_observer(std::function<void(FeatureVersion)> observer);
 
+  // Returns a time at which this process had a map of at least `epoch`, or TimePoint::max().
+  TimePoint get_receipt_time(Epoch epoch) const;
   // Returns false if the epoch is still below `epoch` at `deadline`.
   Task<bool> wait_for_epoch(Epoch epoch, TimePoint deadline);
   Task<Result<MapUpdate>> serve_request(GetMapRequest request) {
@@ -67,6 +70,7 @@ class MapHistory {
   void apply_snapshot(ClusterMap map, const BucketConfigurations& configurations,
                       bool lacks_access_keys);
   void append_delta(Buffer delta);
+  void record_receipt_time();
   void notify_change(const MapChange& change);
 
   Runtime& runtime_;
@@ -74,7 +78,8 @@ class MapHistory {
   BucketConfigurations configurations_;
   std::deque<Buffer> deltas_;  // The last one leads to map_.
   std::size_t delta_bytes_ = 0;
-  Buffer snapshot_;  // map_, serialized on demand.
+  std::map<Epoch, TimePoint> receipt_times_;  // Of the latest map, and of samples before it.
+  Buffer snapshot_;                           // map_, serialized on demand.
   Epoch seal_epoch_ = 0;
   bool lacks_access_keys_ = false;
   std::uint64_t key_change_count_ = 0;

@@ -108,7 +108,7 @@ void ArrivalOrder::prepare_stage(const GroupRoute& route, const TagProposal& pro
   if (entry_.has_own_tag) stage.proposal = TagProposal{ticket.epoch, ticket.counter};
   if (!has_ticket()) return;
   stage.queue_entry = make_query().queue_entry;
-  summary_.begin_round(get_min_arrival_time(), route.changed_epoch);
+  summary_.begin_round(*key_, get_min_arrival_time(), route);
 }
 
 void ArrivalOrder::add_stage_response(SlotIndex slot, const PutWriteResponse& response) {
@@ -218,7 +218,7 @@ Task<Status> ArrivalOrder::send_query(bool updates_summary) {
   const Duration arrival_error =
       requester_ != nullptr ? requester_->get_arrival().max_time - arrival_time_ : Duration();
   const auto attempt = [&](const GroupRoute& route) {
-    if (updates_summary) summary_.begin_round(get_min_arrival_time(), route.changed_epoch);
+    if (updates_summary) summary_.begin_round(*key_, get_min_arrival_time(), route);
     const auto send = [this, &route](HolderIndex slot) {
       return connection_.get_rpc_client().prepare_call(
           route.holders[slot].address, GetTagRequest{route.make_header(slot), *key_, make_query()},

@@ -1,6 +1,5 @@
 #include "object/write/queue_summary.h"
 
-#include "map/settings.h"
 #include "object/requester.h"
 #include "record/version_date.h"
 
@@ -18,10 +17,14 @@ constexpr Duration kMaxDateError = 15min;
 
 }  // namespace
 
-void QueueSummary::begin_round(TimePoint arrival_time, Epoch changed_epoch) {
+void QueueSummary::begin_round(const ObjectKey& key, TimePoint arrival_time,
+                               const GroupRoute& route) {
+  bucket_ = key.bucket;
+  group_ = route.group;
   arrival_time_ = arrival_time;
   // Another process may then answer for a slot.
-  if (std::exchange(changed_epoch_, changed_epoch) != changed_epoch) proving_slots_ = {};
+  if (std::exchange(changed_epoch_, route.changed_epoch) != route.changed_epoch)
+    proving_slots_ = {};
   round_ = {.start_time = connection_.get_runtime().get_time()};
 }
 
@@ -75,8 +78,8 @@ void QueueSummary::add_state(SlotIndex slot, const QueueState& state,
   // The owner has measured its durations between the start of the round and now.
   const Duration max_age = connection_.get_runtime().get_time() - arrival_time_;
   const Duration min_age = round_.start_time - arrival_time_;
-  const bool needs_memory = state.memory_age < max_age - kMaxPromptWriteAge &&
-                            !is_version_older(highest_tag, kMaxDateError);
+  const bool needs_memory =
+      state.memory_age < max_age - kMaxPromptWriteAge && may_have_forgotten_write(highest_tag);
   for (const bool ignores_tag_revisions : {false, true}) {
     SlotSet& proving_slots = proving_slots_[ignores_tag_revisions];
     if (!is_same_ticket || state.is_overtaken) proving_slots.erase(slot);
@@ -91,11 +94,19 @@ void QueueSummary::add_state(SlotIndex slot, const QueueState& state,
   }
 }
 
+bool QueueSummary::may_have_forgotten_write(const std::optional<Tag>& highest_tag) const {
+  // With suspended versioning, the removal of an absent null version leaves no record.
+  const BucketVersioning* versioning = connection_.get_map()->find_versioning(bucket_);
+  return (versioning != nullptr && !versioning->is_enabled) ||
+         !is_version_older(highest_tag, kMaxDateError);
+}
+
 bool QueueSummary::is_version_older(const std::optional<Tag>& highest_tag, Duration margin) const {
-  // A checkpoint may have collected a later tombstone.
+  // A checkpoint collects only the tombstones that were begun before its horizon.
   if (!highest_tag) {
-    return connection_.get_runtime().get_time() - arrival_time_ <=
-           parse_settings(connection_.get_map()->header).max_write_duration;
+    const Epoch horizon = connection_.get_map()->get_group(group_).checkpoint.horizon;
+    return horizon == 0 || connection_.get_map_history().get_receipt_time(horizon) <=
+                               arrival_time_ - kMaxRecentMapAge;
   }
   // A tag revision keeps the date of its base, so only its id shows when it was written.
   const std::uint64_t time_ms =

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/group_route.h"
 #include "object/write/stalled_writes.h"
 
 namespace dodeca {
@@ -10,7 +11,7 @@ class QueueSummary {
   explicit QueueSummary(ClusterConnection& connection) : connection_(connection) {}
 
   // The write's request arrived at `arrival_time`.
-  void begin_round(TimePoint arrival_time, Epoch changed_epoch);
+  void begin_round(const ObjectKey& key, TimePoint arrival_time, const GroupRoute& route);
   // Both require a synced owner. The request may have arrived up to `arrival_error` later.
   void add_stage_response(SlotIndex slot, const PutWriteResponse& response);
   void add_query_response(SlotIndex slot, const GetTagResponse& response, const QueueEntry& entry,
@@ -58,11 +59,15 @@ class QueueSummary {
   };
 
   void add_state(SlotIndex slot, const QueueState& state, const std::optional<Tag>& highest_tag);
+  // Returns whether an owner that has forgotten the key may have had a write after the arrival.
+  bool may_have_forgotten_write(const std::optional<Tag>& highest_tag) const;
   // Returns whether the dates of the key rule out a version from `margin` before the arrival on.
   bool is_version_older(const std::optional<Tag>& highest_tag, Duration margin) const;
 
   ClusterConnection& connection_;
   TimePoint arrival_time_;
+  BucketId bucket_{};
+  GroupId group_{};
   Epoch changed_epoch_ = 0;
   Round round_;
   // An owner's proof holds for as long as it reports the same QueueState::ticket_number.

@@ -494,6 +494,24 @@ TEST_F(DelayedWriteTest, DoesNotUndoALaterDeletionThatIsCollectedAndForgotten) {
   ASSERT_TRUE(write_promptly(Kind::kDeletion, ""));
   cluster_.simulator.run_for(1min);
   ASSERT_FALSE(run_task(operator_.client->get_highest_version(target_.key)).value());
+  // The request is then younger than the setting, as after the early checkpoint of a full group.
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "6h"}));
+  restart_owners();
+  EXPECT_TRUE(has_error_code(run_delayed_write(Kind::kPut), ErrorCode::kSuperseded));
+  EXPECT_EQ(read_label(), "deleted");
+
+  receive_request();
+  restart_owners();
+  EXPECT_TRUE(run_delayed_write(Kind::kPut));
+}
+
+TEST_F(DelayedWriteTest, DoesNotUndoAForgottenRemovalOfAnAbsentNullVersion) {
+  set_versioning(true);
+  set_versioning(false);
+  target_.key = cluster_.make_key("absent");
+  receive_request();
+  cluster_.simulator.run_for(1s);
+  ASSERT_TRUE(remove_version(kNullVersionId));
   restart_owners();
   EXPECT_TRUE(has_error_code(run_delayed_write(Kind::kPut), ErrorCode::kSuperseded));
   EXPECT_EQ(read_label(), "deleted");
