@@ -21,3 +21,16 @@ so the test pauses them, which takes 5 s, and a second case kills three monitors
 awscli still exits 0 if a gateway dies during its last attempt.
 
 **No bug.** L1's script for s3fs-fuse had begun to hang. Its proxy swallowed the gateway's reset and kept the client's connection open. With a proxy that closes it, s3fs-fuse retries and stores the file.
+
+## A gateway that dies
+
+We ran awscli 2.36.47 with one attempt, and mc from conda-forge, against a mock server. It sent one of seven prefixes, and then a close or a reset.
+
+| Sent before the end | `aws s3 cp`, upload and copy | `mc mv`, whose deletion fails |
+|---|---|---|
+| Nothing; `HTTP/1.1 `; a 102 response; a 200 with a length or with chunks | Exits 0 silently, after both endings | Prints an error, exits 0 |
+| A 200 without a length | Exits 1 after a close, and 0 after a reset | The same |
+| A whole 503 | Exits 1 | The same |
+
+Only a whole response reaches awscli's handler, and a dead gateway can send none. An early 200 without a length would cover the rest of a slow copy, but neither an upload, whose header has the ETag, nor
+a death before that 200. It would cost a connection per slow copy, and we have not adopted it. No ending changes mc ([L21](bug-L21-mc-mv-exit-status.md)).

@@ -29,3 +29,24 @@ two rounds of 5 s, which a restart of five nodes exceeds.
 `test_incomplete_download_looks_complete_without_a_length_check`, which asserted the documented outcome. Since 0.5.0 it is an expected failure again.
 
 **Cost.** A download that reaches a lost piece holds its connection and its buffers for 60 s before it fails.
+
+## Every ending, with the real clients
+
+A mock server sent half of 4 MiB and then ended the connection. Each cell has two runs: the retry fails too, or succeeds. **Wrong** is exit status 0 with other bytes.
+
+| Client | Length, close | Length, reset | Chunked, close | Chunked behind HAProxy |
+|---|---|---|---|---|
+| Ruby 3.1 `Net::HTTP.get` | Wrong | Error or right | Error or right | Error or right |
+| Ruby `read_body`, `open-uri` | Wrong | Error, or wrong by appending | The same | The same |
+| boto 2.49, urllib, `requests` 2.28 | Wrong | Error | Error | Error |
+| LWP 6.68 `get` with a check of `X-Died` | Wrong | Error | Wrong | Error |
+| LWP `mirror` | Error | Error | **Wrong** | Error |
+| PHP 8.2 `copy` | Wrong | Error | Wrong | Wrong |
+| LWP `getstore`, PHP `file_get_contents` | Wrong | Wrong | Wrong | Wrong |
+| GDAL 3.6 `/vsicurl_streaming/` | Wrong | Wrong | Wrong | Not run |
+
+A reset is never worse than a close for these clients. We had withheld it from Ruby for its appending, but the close gives a wrong file in both runs. So LWP, boto 2, Ruby's own `User-Agent`, and requests
+with neither a `User-Agent` nor an `Authorization` header, such as PHP's, now get it too. `test_incomplete_download_ends_with_a_reset_only_for_clients_that_ignore_its_length` replaces the test above.
+
+Behind HAProxy, a reset changed nothing. Chunks would help there, but are not used: every successful download would lose the `Content-Length` that S3 sends, and `mirror` would become wrong.
+The last two rows ignored every ending, also chunks with a reset.

@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
 from xml.etree import ElementTree
 
 import pytest
@@ -18,6 +19,7 @@ from support.s3_client import BotoClient, HttpClient, create_boto_client
 
 BUCKET = "bad-requests"
 KEY = f"/{BUCKET}/key"
+PRESIGNED = "a presigned request without a User-Agent"
 OTHER_MD5 = base64.b64encode(hashlib.md5(b"other").digest()).decode()
 OTHER_SHA256 = hashlib.sha256(b"other").hexdigest()
 
@@ -186,7 +188,13 @@ def find_failed_downloads(cluster: ObservedCluster, user_agents: list[str]) -> l
     objects.put_object("key", size)
     clients = [HttpClient(cluster.read_description()) for _ in user_agents]
     for client, user_agent in zip(clients, user_agents):
-        client.start_request("GET", f"/{objects.bucket}/key", headers={"User-Agent": user_agent})
+        if user_agent == PRESIGNED:
+            parameters = {"Bucket": objects.bucket, "Key": "key"}
+            url = urlsplit(objects.client.generate_presigned_url("get_object", Params=parameters))
+            client.connection.request("GET", f"{url.path}?{url.query}")
+        else:
+            headers = {"User-Agent": user_agent} if user_agent else {}
+            client.start_request("GET", f"/{objects.bucket}/key", headers=headers)
     responses = [client.connection.getresponse() for client in clients]
     assert {response.status for response in responses} == {200}
     cluster.control_processes("kill", "gw1")
@@ -200,9 +208,12 @@ def find_failed_downloads(cluster: ObservedCluster, user_agents: list[str]) -> l
     return failed_user_agents
 
 
-def test_incomplete_download_ends_with_a_reset_only_for_urllib(cluster: ObservedCluster) -> None:
-    user_agents = ["Python-urllib/3.11", "aws-cli/2.9.19", "Ruby"]
-    assert find_failed_downloads(cluster, user_agents) == ["Python-urllib/3.11"]
+def test_incomplete_download_ends_with_a_reset_only_for_clients_that_ignore_its_length(
+    cluster: ObservedCluster,
+) -> None:
+    ignoring_clients = ["Python-urllib/3.11", "Ruby", "libwww-perl/6.68", "Boto/2.49.0", PRESIGNED]
+    checking_clients = ["aws-cli/2.9.19", "Boto3/1.26.27", "aws-sdk-ruby3/3.168 ruby/3.1.2", ""]
+    assert find_failed_downloads(cluster, ignoring_clients + checking_clients) == ignoring_clients
 
 
 @expect_known_bug("L38")

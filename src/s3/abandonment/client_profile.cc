@@ -10,7 +10,7 @@ enum Behavior : std::uint8_t {
   kAcceptsPartialStatusLine =
       1 << 1,                   // Reports status 200 if a close follows. Overrides the above.
   kAcceptsKeyUpdates = 1 << 2,  // Others, such as Mbed TLS, may fail the connection.
-  // A reset harms others: awscli 2.9 and s3cmd do not retry, and Ruby appends the whole object.
+  // A reset harms clients that check the length: awscli 2.9 and s3cmd do not retry after it.
   kIgnoresShortBody = 1 << 3,
   kDetectsTruncation = 1 << 4,  // Others, such as GDAL, read only the status.
   kDetectsErrorDocuments = 1 << 5,
@@ -24,12 +24,13 @@ constexpr std::pair<std::string_view, int> kClients[] = {
     {"aws-sdk-cpp/", kRejectsPartialStatusLine},
     {"aws-sdk-go", kRejectsPartialStatusLine},
     {"aws-sdk-nodejs/2.", kIgnoresShortBody | kDetectsErrorDocuments},
+    {"boto/2.", kIgnoresShortBody},
     {"botocore/", kRejectsPartialStatusLine | kDetectsTruncation | kDetectsErrorDocuments},
     {"curl/", kRejectsPartialStatusLine},
     {"go-http-client/", kRejectsPartialStatusLine},
     {"java", kAcceptsKeyUpdates},
     {"lavf", kClosesAfterRequest},
-    {"libwww-perl/", kAcceptsKeyUpdates},
+    {"libwww-perl/", kAcceptsKeyUpdates | kIgnoresShortBody},
     {"minio-go/", kRejectsPartialStatusLine | kDetectsTruncation},
     {"minio-py/", kRejectsPartialStatusLine | kDetectsTruncation},
     {"node", kAcceptsKeyUpdates},
@@ -79,6 +80,9 @@ ClientProfile find_client_profile(const HttpRequest& request) {
   if (is_browser_connection(request)) behaviors |= kAcceptsPartialStatusLine | kAcceptsKeyUpdates;
   // ffmpeg sends this header also with -user_agent.
   if (request.find_header("icy-metadata")) behaviors |= kClosesAfterRequest;
+  // Ruby's Net::HTTP and PHP's streams. s3cmd has no User-Agent either, but signs in a header.
+  if (user_agent == "ruby" || (user_agent.empty() && !request.find_header("authorization")))
+    behaviors |= kIgnoresShortBody;
   if (is_recent_object_store(user_agent)) behaviors |= kDetectsTruncation;
   return {.connection = {select_probe_kind(behaviors), (behaviors & kIgnoresShortBody) != 0,
                          (behaviors & kClosesAfterRequest) != 0},
