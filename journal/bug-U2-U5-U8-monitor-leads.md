@@ -12,3 +12,10 @@
 | U8: a node that always restarts within `heartbeat_timeout` is never rebuilt | Fixed. Each registration marked it up. After three starts without a catch-up that have used up `down_out_timeout`, it counts as down until it has run for `heartbeat_timeout`. `NodeThatRestartsBeforeEachCatchUpIsRebuilt` failed before |
 | U8: an index rebuild outlasts `down_out_timeout` | No bug, by reading. The node serves no piece meanwhile, which is what that timeout bounds. It keeps the slots whose rebuild has not begun, and a lease postpones the rebuild |
 | U8: one sync of over 5 s marks a node down | No bug, by reading. It has acknowledged no write for that long. Being down moves no data, and it is up with its next heartbeat |
+
+## U5: the delay on a cut-off gateway
+
+Such a gateway asked a node only after six polls of 2 s had timed out, so a revoked key worked for about 15 s. It now asks a running node after each poll that times out.
+`CutOffGatewayTest.LearnsOfARevocationAfterOnePollTimeout` failed before. The cost is one call per 2 s of a cut-off gateway.
+
+The 2 s remain, within the manual's promise that a revocation takes effect with the next map. Closing them would need a fence of every group at each change of a policy, which we have not tried.

@@ -16,7 +16,9 @@ ClusterConnection::ClusterConnection(Runtime& runtime, ConnectionOptions options
       majority_probe_(runtime, rpc_client_, map_history_, subscription_, clock_),
       leader_client_(runtime, rpc_client_, map_history_, subscription_),
       write_flow_control_(std::make_shared<WriteFlowControl>(runtime, rpc_client_)) {
-  if (!options.defers_subscription) start_subscription();
+  if (options.defers_subscription) return;
+  subscription_.enable_node_fallback();
+  start_subscription();
 }
 
 Task<Status> ClusterConnection::fetch_epoch(Epoch epoch, TimePoint deadline,

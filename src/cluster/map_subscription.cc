@@ -124,10 +124,30 @@ Task<> MapSubscription::poll_monitors() {
       if (poll_count % kPollsPerMonitor == 0) monitor_index_ = runtime_.generate_random() >> 32;
     } else {
       ++monitor_index_;
-      if (++failure_count > monitors.size()) search_newer_map();
+      if (++failure_count > monitors.size()) {
+        search_newer_map();
+      } else if (has_node_fallback_ && has_error_code(reply, ErrorCode::kTimeout)) {
+        // A revoked key works until the map arrives, and each further monitor may time out too.
+        fetch_map_from_node();
+      }
       co_await runtime_.sleep_for(backoff.take_delay());
     }
   }
+}
+
+void MapSubscription::fetch_map_from_node() {
+  const MapPointer map = history_.get_map();
+  if (map->header.placement_id == kNoPlacement) return;
+  const std::size_t first_index = runtime_.generate_random() % map->nodes.size();
+  for (std::size_t offset = 0; offset < map->nodes.size(); ++offset) {
+    const NodeInfo& node = map->nodes[(first_index + offset) % map->nodes.size()];
+    if (node.is_up) return request_map(node.address, map->epoch);
+  }
+}
+
+void MapSubscription::request_map(Address source, Epoch known_epoch) {
+  rpc_client_.call(source, GetMapRequest{known_epoch}, kPollTimeout)
+      .set_callback([this, source](Result<MapUpdate> reply) { apply_reply(source, reply); });
 }
 
 // Every monitor of the map may have been replaced. The configured ones or the nodes know by whom.
@@ -148,10 +168,7 @@ void MapSubscription::search_newer_map() {
       sources.push_back(address);
     }
   }
-  for (const Address source : sources) {
-    rpc_client_.call(source, GetMapRequest{has_placement ? map->epoch : 0}, kPollTimeout)
-        .set_callback([this, source](Result<MapUpdate> reply) { apply_reply(source, reply); });
-  }
+  for (const Address source : sources) request_map(source, has_placement ? map->epoch : 0);
 }
 
 void MapSubscription::request_epoch(Epoch epoch, TimePoint deadline, std::optional<Address> peer) {

@@ -17,6 +17,9 @@ class MapSubscription {
 
   // Before this call, only request_epoch fetches a map.
   void start_polling();
+  // Makes each poll that times out ask a node. A storage node checks no access key, and so can
+  // wait.
+  void enable_node_fallback() { has_node_fallback_ = true; }
 
   // Returns the monitors of the map, or the initial ones while no map names any. Returns none
   // until the added monitors have been asked for the first map.
@@ -37,6 +40,8 @@ class MapSubscription {
   Task<> poll_monitors();
   Task<> fetch_requested_epoch();
   void fetch_map(Address source);
+  void fetch_map_from_node();
+  void request_map(Address source, Epoch known_epoch);
   Task<> hedge_fetch(Address source);
   // Returns whether a pending source has been silent for at most `max_silence`.
   bool is_map_arriving(Duration max_silence) const;
@@ -49,6 +54,7 @@ class MapSubscription {
   AddedMonitorSource read_added_monitors_;  // May be empty.
   const bool accepts_retired_versions_;
   bool is_polling_ = false;
+  bool has_node_fallback_ = false;
   bool is_asking_added_monitors_ = false;
   TimePoint next_reload_time_ = TimePoint::min();
   std::size_t monitor_index_;  // Modulo the monitor count.

@@ -284,7 +284,7 @@ TEST_F(CollectionTest, CheckpointWaitsForCommitOnStalledDisk) {
 TEST_F(CollectionTest, GatewayWithMapBelowHorizonWrites) {
   Machine& stale_gateway = *cluster_.get_gateways()[1];
   ASSERT_TRUE(cluster_.run_operation({OperationKind::kPut, &stale_gateway, 0, 100}));
-  const auto partition = cluster_.add_partition({{&stale_gateway}, cluster_.get_monitors()});
+  const auto partition = cluster_.add_partition({{&stale_gateway}});
   run_on_keys(OperationKind::kDelete);
   wait_for_collection();
   cluster_.remove_partition(partition);

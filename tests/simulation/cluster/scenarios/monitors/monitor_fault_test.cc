@@ -1,6 +1,7 @@
 // Monitors that fail in part, fail during a change of their membership, or are overloaded.
 
 #include "simulation/cluster/harness/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -101,6 +102,37 @@ TEST(StalledFollowerTest, HidesNoRevocationFromItsSubscribers) {
     ASSERT_TRUE(cluster.call_leader(CreateKeyRequest{request_id}));
   ASSERT_TRUE(cluster.call_leader(RevokeKeyRequest{key}));
   cluster.simulator.run_for(3s);
+  for (const Machine* gateway : cluster.get_gateways())
+    EXPECT_FALSE(gateway->connection->get_map()->access_keys.contains(key)) << gateway->name;
+}
+
+TEST(SoleFounderTest, RejoinsAfterAStartOnAnEmptyDiskInAPartition) {
+  ScriptedCluster cluster({.monitor_count = 1});
+  MachineList added_monitors;
+  for (std::uint32_t id = 2; id <= 3; ++id) {
+    Machine& added = *added_monitors.emplace_back(&cluster.add_monitor(MonitorId{id}));
+    cluster.start_machine(added);
+    ASSERT_TRUE(cluster.call_leader(
+        AddMonitorRequest{MonitorId{id}, added.name, added.rack, added.address}));
+  }
+  cluster.simulator.run_for(2s);
+  Machine& founder = *cluster.get_monitors()[0];
+  const auto partition = cluster.add_partition({{&founder}, added_monitors});
+  cluster.replace_disk(founder, {});
+  cluster.start_machine(founder);
+  cluster.simulator.run_for(5s);
+  cluster.remove_partition(partition);
+  cluster.simulator.run_for(20s);
+  EXPECT_KNOWN_BUG("H112", cluster.get_health_check("MONITOR_DOWN").code.empty());
+}
+
+TEST(CutOffGatewayTest, LearnsOfARevocationAfterOnePollTimeout) {
+  ScriptedCluster cluster({.gateway_count = 8});
+  const std::string key = cluster.call_leader(CreateKeyRequest{1}).value().access_key;
+  cluster.simulator.run_for(1s);
+  cluster.add_partition({cluster.get_gateways(), cluster.get_monitors()});
+  ASSERT_TRUE(cluster.call_leader(RevokeKeyRequest{key}));
+  cluster.simulator.run_for(2500ms);
   for (const Machine* gateway : cluster.get_gateways())
     EXPECT_FALSE(gateway->connection->get_map()->access_keys.contains(key)) << gateway->name;
 }
