@@ -15,5 +15,7 @@
 **Tests.** `test_role_finishes_an_interrupted_addition` kills the real script at a mocked `systemctl enable`. `test_role_deploys_a_cluster_and_adds_a_rack` has a step
 with a removed node. Both failed before the fix.
 
-**Cost and limit.** One more request per run. The monitors keep 500 such events, and a recovery keeps only those of its backup. For a forgotten removal, the playbook
-waits until the disk is deleted from the inventory.
+**Cost.** One more command per run.
+
+**Forgotten removals.** The monitors keep 500 such events, and a recovery keeps only those of its backup, so the playbook could wait again. We found that by reading. The map keeps every removed node, so
+`node list --json` now has `removed_nodes`, which the playbook reads instead. The same test covers it; none removes 501 nodes.

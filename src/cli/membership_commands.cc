@@ -125,7 +125,17 @@ Result<Report> run_list(AdminClient& client, const Arguments& arguments) {
     if (std::ranges::count(status->nodes, rack, &NodeStatus::rack) > 0) continue;
     return make_unknown_rack_error(rack);
   }
-  return make_node_list_report(std::move(*status), racks, arguments.is_specified("fullest-first"));
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  std::set<std::string> removed_names;
+  for (const NodeInfo& node : (*map)->nodes) {
+    if (node.membership == NodeMembership::kRemoved && !find_node_by_name(**map, node.name))
+      removed_names.insert(node.name);
+  }
+  Report report =
+      make_node_list_report(std::move(*status), racks, arguments.is_specified("fullest-first"));
+  report.json["removed_nodes"] = removed_names;
+  return report;
 }
 
 Result<Report> run_rename_rack(AdminClient& client, const Arguments& arguments) {

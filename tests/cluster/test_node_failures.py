@@ -178,6 +178,7 @@ def test_declare_lost_rebuilds_under_load_and_ends_the_lease(start_cluster: Clus
         assert not cluster.list_leased_nodes()
         cluster.run_command("node", "remove", NODE)
         load.wait_for_writes()
+    assert cluster.query_json("node", "list")["removed_nodes"] == [NODE]
     assert cluster.get_status()["health"] == "ok"
     cluster.verify_full_redundancy()
 

@@ -65,7 +65,7 @@
 
 - name: List the removals of nodes, which the inventory may still name
   ansible.builtin.command:
-    argv: ["{{ dodeca_binary }}", events, --code=NODE_REMOVED, --limit=500, --json, "{{ dodeca_admin_flag }}"]
+    argv: ["{{ dodeca_binary }}", node, list, --json, "{{ dodeca_admin_flag }}"]
   delegate_to: localhost
   become: false
   register: dodeca_removals

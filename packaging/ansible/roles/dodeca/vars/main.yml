@@ -10,8 +10,8 @@ dodeca_added_names: >-
   {{ dodeca_machines | map(attribute='dodeca_additions.results', default=[]) | flatten | select('changed')
      | map(attribute='item.name') | list }}
 dodeca_removed_names: >-
-  {{ (hostvars[ansible_play_hosts[0]].dodeca_removals.stdout | from_json).events | map(attribute='subjects')
-     | flatten | difference(dodeca_added_names) }}
+  {{ (hostvars[ansible_play_hosts[0]].dodeca_removals.stdout | from_json).removed_nodes
+     | difference(dodeca_added_names) }}
 dodeca_monitoring_settings: >-
   {{ {'monitoring_certificate': dodeca_monitoring_certificate, 'monitoring_key': dodeca_monitoring_key}
      if dodeca_monitoring_certificate else {} }}
