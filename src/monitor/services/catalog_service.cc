@@ -174,6 +174,8 @@ Task<Result<EpochResponse>> CatalogService::handle_request(RecordRestoreRequest 
 Task<Result<Epoch>> CatalogService::commit_key(command::CreateKey command, ChangeOrigin origin,
                                                std::uint32_t max_user_key_count) {
   DODECA_CO_RETURN_IF_ERROR(validate_key_scope(command.scope));
+  if (!context_.map.access_keys.contains(command.access_key))
+    DODECA_CO_RETURN_IF_ERROR(check_total_scope_size(command.scope, context_.map));
   if (!command.user.empty() || command.expiry_time)
     DODECA_CO_RETURN_IF_ERROR(check_identity_support(context_.map));
   if (!command.user.empty()) command.session_secret = generate_secret(context_.runtime);

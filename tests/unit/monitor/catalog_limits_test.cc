@@ -1,5 +1,6 @@
 // The limits on users, keys, buckets and settings, which concurrent requests must not pass.
 
+#include "map/key_scope.h"
 #include "monitor/services/owner_share.h"
 #include "protocol/identity_protocol.h"
 #include "unit/monitor/monitor_fixture.h"
@@ -32,6 +33,17 @@ TEST_F(CatalogLimitsTest, ConcurrentCreationsKeepTheKeyLimitOfAUser) {
   EXPECT_EQ(count_successes(requests), 10);
   // A repetition gets its key.
   EXPECT_EQ(count_successes(requests), 10);
+}
+
+// 2,700 such keys would exceed kMaxMessageSize, within which the map and a snapshot must stay.
+TEST(KeyLimitTest, BucketNamesOfAllKeysAreLimited) {
+  KeyScope scope;
+  for (int index = 0; index < 100; ++index) scope.buckets.insert(fmt::format("{:0255}", index));
+  ClusterMap map;
+  while (map.access_keys.size() < 2700 && check_total_scope_size(scope, map))
+    map.access_keys[std::to_string(map.access_keys.size())].scope = scope;
+  EXPECT_LT(serialize(map).size(), kMaxMessageSize / 4);
+  EXPECT_TRUE(check_total_scope_size({}, map));
 }
 
 TEST_F(CatalogLimitsTest, ConcurrentCreationsKeepNamesDistinct) {
