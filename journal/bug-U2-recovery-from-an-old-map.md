@@ -48,3 +48,16 @@ With a threshold of 8, its cases with 3 and 4 old disks both lost the write. Wit
 | Require every node | A large cluster nearly always has a dead one, so the flag would become a habit |
 | Require 8 owners to store a switch | Only 7 exist, so a group that has lost 5 disks could never reopen |
 | A returning node that knows a later switch refuses the recovered map | The older version has been served by then, and nothing can merge the two placements |
+
+## With `--trust-disks`
+
+The command still continues the old map, as shown above. But the hidden owners then deleted their shards when they returned, which made the loss final.
+
+**Fix.** A shard that has synced under a later ownership epoch than its slot has in the map proves that the map lacks a switch: a regular release always follows a later switch. The node keeps such a shard, and
+reports it, which gives `SHARDS_FORGOTTEN`. Declaring the former owners lost again rebuilds the slots in their racks, and a node that gets its slot back has the pieces.
+
+**Rejected by reading.** A node that refuses the recovered map. The 4 intact owners would refuse it too, so the group would serve the older version instead of 503.
+
+**Test.** `ReturningOwnersKeepTheWriteOfAHiddenSwitch` follows the alert and reads the write. Without the fix, the write was lost.
+
+**Limit.** The rebuild does not prefer that node. If it chooses another one, or gives the node another slot of the group, the shard is removed.

@@ -311,6 +311,22 @@ void ShardTable::handle_store_change(GroupId group) {
   }
 }
 
+bool ShardTable::is_forgotten(const ShardStatus& shard) const {
+  const MapPointer map = connection_.get_map();
+  return self_ != kNoNode && !shard.is_being_removed && shard.write_count > 0 &&
+         !states_.contains(shard.id.group) && map->contains_shard(shard.id) &&
+         shard.marks.synced_ownership_epoch > map->get_slot(shard.id).ownership_epoch;
+}
+
+std::vector<ShardId> ShardTable::list_forgotten_shards() const {
+  std::vector<ShardId> shards = store_.list_shards();
+  std::erase_if(shards, [this](ShardId shard) {
+    const ShardStatus* status = store_.find_shard(shard.group);
+    return status == nullptr || !is_forgotten(*status);
+  });
+  return shards;
+}
+
 // Deletes only what a committed map, at least as new as the registration, has taken away. That
 // map is durable first, so a recovery of the monitors cannot give the shard back.
 Task<> ShardTable::remove_released_shards() {
@@ -319,7 +335,7 @@ Task<> ShardTable::remove_released_shards() {
     for (const ShardId shard : store_.list_shards()) {
       const ShardState* state = find_state(shard.group);
       const ShardStatus* status = store_.find_shard(shard.group);
-      if (is_closed_ || status == nullptr || status->id != shard ||
+      if (is_closed_ || status == nullptr || status->id != shard || is_forgotten(*status) ||
           (state != nullptr && state->id == shard && !status->is_being_removed)) {
         continue;
       }

@@ -70,6 +70,10 @@ class ShardTable {
   // holds a shard of the group that has to be removed.
   Result<ShardStatus> get_stored_status(ShardId shard) const;
 
+  // Returns the stored shards that this node has owned after a switch which the map lacks, because
+  // the monitors were recovered from an earlier map. They may hold saved writes, so they are kept.
+  std::vector<ShardId> list_forgotten_shards() const;
+
   bool is_owner(ShardId shard);
   // Returns whether an owner has completed a sync during its ownership and has the checkpoint's
   // mark.
@@ -85,6 +89,7 @@ class ShardTable {
 
  private:
   bool has_present_format() const;
+  bool is_forgotten(const ShardStatus& shard) const;
   // Returns the state that it has created, if any.
   ShardState* update_role(const ClusterMap& map, GroupId group);
   void retire_state(GroupId group);

@@ -151,6 +151,7 @@ class StorageNodeImplementation : public StorageNode {
     }
     request.read_error_age = now - read_error_time_;
     request.delays = delay_meter_.get_delays();
+    request.forgotten_shards = table_.list_forgotten_shards();
     return send_health_report(connection_, std::move(request));
   }
 

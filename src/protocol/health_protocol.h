@@ -2,6 +2,7 @@
 
 // What each process tells the leader about the conditions that would stop it later.
 
+#include "common/ids.h"
 #include "protocol/method_id.h"
 
 namespace dodeca {
@@ -9,6 +10,7 @@ namespace dodeca {
 inline constexpr Duration kHealthReportInterval = 5s;
 // Between any two processes. Last-Modified has a resolution of a second.
 inline constexpr Duration kMaxClockSkew = 2s;
+inline constexpr std::size_t kMaxReportedShardCount = 256;
 
 struct CertificateValidity {
   WallTime start_time;
@@ -44,6 +46,7 @@ struct ReportHealthRequest {
   std::uint64_t read_error_count = 0;  // Of a node's disk, since the process started.
   Duration read_error_age{};           // Since the last of them.
   MemberDelays delays;
+  std::vector<ShardId> forgotten_shards;  // See ShardTable::list_forgotten_shards.
 };
 
 }  // namespace dodeca

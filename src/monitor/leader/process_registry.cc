@@ -25,6 +25,9 @@ void ProcessRegistry::record_report(ReportHealthRequest report, TimePoint now) {
       (entries_.size() >= kMaxProcessCount && !entries_.contains(report.process))) {
     return;
   }
+  if (report.forgotten_shards.size() > kMaxReportedShardCount)
+    report.forgotten_shards = {report.forgotten_shards.begin(),
+                               report.forgotten_shards.begin() + kMaxReportedShardCount};
   if (report.clock_offset) {
     report.clock_offset = std::clamp(*report.clock_offset, -kMaxClockOffset, kMaxClockOffset);
   }

@@ -87,6 +87,20 @@ void check_disks(const Reports& reports, HealthChecks& checks) {
   checks.add_list_check(HealthCode::kDiskErrors, failing_nodes);
 }
 
+void check_forgotten_shards(const ClusterMap& map, const Reports& reports, HealthChecks& checks) {
+  std::vector<std::string> descriptions;
+  for (const ReportHealthRequest* report : reports) {
+    NodeSet owners;
+    for (const ShardId shard : report->forgotten_shards) {
+      if (map.contains_shard(shard)) owners.insert(map.get_slot(shard).owner);
+    }
+    if (owners.empty()) continue;
+    descriptions.push_back(fmt::format("{} (slots of {})", report->process,
+                                       format_names(get_node_names(map, owners))));
+  }
+  checks.add_list_check(HealthCode::kShardsForgotten, descriptions);
+}
+
 NodeSet find_flapping_nodes(const LeaderContext& context) {
   NodeSet nodes;
   for (const NodeId id : get_node_ids(context.map)) {
@@ -107,6 +121,7 @@ void check_early_warnings(const LeaderContext& context, HealthChecks& checks) {
     check_clocks(reports, median_offset, checks);
   check_certificates(reports, context.runtime.get_wall_time() + median_offset, checks);
   check_disks(reports, checks);
+  check_forgotten_shards(context.map, reports, checks);
   checks.add_list_check(HealthCode::kMonitorSlow, format_symptoms(find_slow_monitors(context)));
   add_node_check(context, HealthCode::kNodeFlapping, find_flapping_nodes(context), checks);
 }

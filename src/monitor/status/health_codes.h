@@ -19,6 +19,7 @@ enum class HealthCode : std::uint8_t {
   kPlacementMissing,
   kPlacementInitializing,
   kCertificateInvalid,
+  kShardsForgotten,
   kMonitorDown,
   kMonitorSlow,
   kMonitorDiskLow,
