@@ -121,3 +121,17 @@ Wall clocks cannot decide either, because a deliberate restoration of everything
 This is a limit, not a bug. It needs a restoration of the monitors, which the manual forbids. `test_equally_old_monitors_and_nodes_continue_the_old_history_until_the_remedy`
 replaces the expected failure: it checks the documented outcome with 8 old nodes, and the remedy.
 Since 0.5.0 it is an expected failure again, for the missing key alone: its copies of files could be detected, and a failed remedy still fails it.
+
+## Copied files
+
+We had not tried the third way out, because it would also stop monitors that were moved to new disks. It need not stop them: a detected copy only raises the evidence to that of `monitor recover`, 10 owners of every group.
+[Every acknowledged change](bug-M34-recovery-loses-a-lease.md#a-crash-of-all-nodes) is on 5 owners of a group, so 3 of those 10 would have to be restored too.
+
+**Fix.** `directory-marker` holds its own inode number and birth time, and is replaced each time that the nodes have accepted the history. A directory without one counts as original, which
+serves an upgrade, and is the remedy for moved monitors whose groups lack 10 owners.
+
+**Tests.** `test_restored_monitor_files_do_not_continue_with_equally_old_nodes` and `test_moved_monitors_need_ten_owners_only_once`. The expected failure now deletes the marker, and so stands for a copied disk.
+
+**Cost.** The first cold start on moved directories needs 10 owners of every group instead of 8 of one.
+
+**Not detected.** A copied disk; a restoration of `raft.log` alone; an old directory that is renamed back; and restored followers whose leader is an equally old original.

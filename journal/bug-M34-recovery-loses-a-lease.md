@@ -20,5 +20,28 @@ Heartbeats report the epoch every 0.5 s, so the leader also surveys the owners o
 
 **Cost.** The reply comes at least 25 ms later. If the nodes do not confirm within 2 s, the command fails although the lease exists, and must be repeated.
 
-**Unchanged.** If all nodes crash together with the monitors, the changes of the last 30 s can be lost, as the manual and the recovery's output say.
-The expected failure is `RolledBackWitnessTest.KeepsASettingThatPrecedesACrashOfAllMachines`.
+## A crash of all nodes
+
+If all nodes crashed together with the monitors, every change of the last 30 s could be lost, except revocations. We had listed that as a limit, because we believed that a sync costs a heartbeat interval.
+That is true only of the way in which revocations ask for it. The rebalance throttle was not in the map at all, so every recovery took it from the backup.
+
+**Fix.** One rule in the leader's dispatch replaces the wait above: each request with an `origin` is answered after 5 owners of one group have synced the map. A recovery's 10 witnesses include 3 of them.
+The leader asks the 12 owners of the first group directly. Only if those fail, or after 0.5 s, its heartbeat replies ask all nodes, which also serves nodes of 0.4.0. From feature version 5 the map has the throttle.
+
+| Option | Outcome |
+|---|---|
+| The wait of `key revoke` | By reading: a heartbeat interval per lease, 5 s beside a degraded group, and all nodes sync at once |
+| Fail if the nodes cannot sync | By reading: `declare-lost`, `drain` and `config set` would fail in the states that they repair |
+| Succeed with a warning then | Chosen for commands. S3 and IAM cannot show one, and get 503 |
+
+**Tests.** `OperatorChangeTest` has 7 kinds of change, and replaces the expected failure. `DurableChangeTest` has full file systems, 4 running nodes, and a first group that is down.
+
+**Cost.** Per change: 12 calls and one sync on each of 12 nodes. A new key rewrites their whole `map.journal`. With full file systems, a command takes 2 s longer, and bucket changes get 503.
+Medians of 12 commands in each of two runs, on 12 local nodes and a busy machine:
+
+| Command | Before | After |
+|---|---|---|
+| `maintenance request`, which no longer polls every 25 ms | 554 and 554 ms | 530 and 525 ms |
+| `maintenance release` | 20 and 19 ms | 19 and 21 ms |
+| `config set` | 19 and 17 ms | 18 and 19 ms |
+| `key create` | 21 and 18 ms | 21 and 21 ms |

@@ -1,5 +1,7 @@
 #include "cli/lease_request.h"
 
+#include "command/admin_client.h"
+
 namespace dodeca {
 namespace {
 
@@ -48,6 +50,7 @@ Task<Result<MaintenanceResponse>> request_leases(ClusterConnection& connection,
   while (true) {
     Result<MaintenanceResponse> response =
         co_await connection.call_leader(request, deadline, update_timeout);
+    if (response) print_durability_warning(response->durability_warning);
     // After a cold start, the leader queues no request until enough nodes run.
     if (!request.should_wait || !has_error_code(response, ErrorCode::kUnavailable) ||
         runtime.get_time() + kRenewalInterval >= decision_deadline) {

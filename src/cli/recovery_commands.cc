@@ -99,9 +99,7 @@ Report make_recovery_report(const RecoveryOutcome& outcome, const Arguments& arg
       arguments.get_path("cluster-file").native(), arguments.get_path("data-directory").native(),
       arguments.get_text("name"), id, arguments.get_text("listen"));
   report.add_line("4. Add four more monitors, with ids from {}: dodeca monitor add", id + 1);
-  report.add_line(
-      "5. Repeat the key creations, leases and settings of the last 30s before the loss.");
-  if (outcome.is_rebalance_paused) report.add_line("6. Run: dodeca rebalance resume");
+  if (outcome.is_rebalance_paused) report.add_line("5. Run: dodeca rebalance resume");
   return report;
 }
 

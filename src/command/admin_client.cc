@@ -81,6 +81,10 @@ Command make_admin_command(std::string path, std::string summary, std::string ex
           std::bind_front(connect_and_run, std::move(handler))};
 }
 
+void print_durability_warning(const std::string& warning) {
+  if (!warning.empty()) fmt::print(stderr, "warning: {}\n", warning);
+}
+
 std::string get_host_name() {
   std::array<char, 256> host{};
   gethostname(host.data(), host.size() - 1);

@@ -9,6 +9,9 @@
 
 namespace dodeca {
 
+// Prints nothing if `warning` is empty.
+void print_durability_warning(const std::string& warning);
+
 // Blocking access to a cluster, with one deadline for all calls.
 class AdminClient {
  public:
@@ -21,7 +24,11 @@ class AdminClient {
   template <class Request>
   Result<typename Request::Response> call_leader(Request request) {
     if constexpr (requires { request.origin; }) request.origin = origin_;
-    return run_task(connection_.call_leader(std::move(request), deadline_));
+    auto response = run_task(connection_.call_leader(std::move(request), deadline_));
+    if constexpr (requires { response->durability_warning; }) {
+      if (response) print_durability_warning(response->durability_warning);
+    }
+    return response;
   }
   template <class T>
   T run_task(Task<T> task) {

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "daemon/monitoring/dashboard.h"
+#include "monitor/directory_marker.h"
 #include "runtime/linux/linux_runtime.h"
 
 namespace dodeca {
@@ -92,8 +93,16 @@ Status run_monitor_process(const std::filesystem::path& data_directory,
                            const MonitorOptions& options, const MonitoringOptions& monitoring) {
   const std::unique_ptr<LinuxRuntime> runtime = LinuxRuntime::create();
   runtime->set_priority(ThreadPriority::kService);
+  MonitorOptions marked_options = options;
+  marked_options.has_copied_directory = is_copied_directory(data_directory);
+  if (marked_options.has_copied_directory)
+    log_warning("data_directory={} is a copy, and may be outdated", data_directory.native());
+  marked_options.acceptance_observer = [&] {
+    if (const Status status = write_directory_marker(data_directory); !status)
+      log_warning("{}", status.error().message);
+  };
   return runtime->run_task(
-      serve_until_signal<Monitor>(*runtime, data_directory, options, monitoring));
+      serve_until_signal<Monitor>(*runtime, data_directory, marked_options, monitoring));
 }
 
 Status run_node_process(const std::filesystem::path& data_directory,

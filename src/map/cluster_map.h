@@ -195,6 +195,8 @@ struct MapHeader {
   std::map<NodeId, ArchivedNodeRecord> archived_records;
   // The first epoch whose feature_version is at least kFeatureVersion3, or 0 before that.
   Epoch version_3_epoch = 0;
+  // From kFeatureVersion5, a copy of the monitors' rebalance throttle for their recovery.
+  std::optional<std::uint64_t> archived_throttle;
 
   Epoch get_last_aged_epoch() const { return epoch_ages.empty() ? 0 : epoch_ages.back().epoch; }
   bool operator==(const MapHeader&) const = default;

@@ -29,6 +29,8 @@ namespace {
 // The dashboard's script waits for 5 s.
 constexpr Duration kOverviewTimeout = 4s;
 constexpr Duration kOverviewPollInterval = 20ms;
+constexpr Duration kMaxDelayBeforeWarning = 2s;
+constexpr Duration kAcceptancePollInterval = 100ms;
 constexpr Duration kMaxForwardingTimeout = 24h;
 // A restart replays this many entries at most, each of which can copy the map.
 constexpr std::uint64_t kEntriesPerSnapshot = 256;
@@ -59,6 +61,44 @@ Task<Status> wait_for_history_evidence(HistoryVerifier& verifier, const Request&
   }
 }
 
+// Returns whether `request` changes the map in a way that a recovery of the monitors must keep.
+template <class Request>
+bool is_durable_change(const Request& request) {
+  if constexpr (kIsOneOf<Request, DeleteBucketRequest>) {
+    return request.step == BucketDeletionStep::kDelete;
+  } else if constexpr (kIsOneOf<Request, InitializePlacementRequest, AddMonitorRequest,
+                                RemoveMonitorRequest, RecordRestoreRequest>) {
+    return false;
+  } else {
+    return kIsOneOf<Request, ChangeBucketRequest> || requires { request.origin; };
+  }
+}
+
+// An S3 or IAM client cannot show a warning.
+template <class Request>
+bool accepts_warning(const Request& request) {
+  if constexpr (kIsOneOf<Request, CreateKeyRequest>) return request.max_user_key_count == 0;
+  return requires { &Request::Response::durability_warning; };
+}
+
+// Waits until the nodes have stored the change that `response` acknowledges.
+template <class Request>
+Task<Status> persist_change(HistoryVerifier& verifier, Epoch epoch, bool may_warn,
+                            typename Request::Response& response) {
+  if constexpr (requires { response.refusal; }) {
+    if (response.refusal) co_return {};
+  }
+  const Status status = co_await verifier.persist_map_on_one_group(may_warn ? kMaxDelayBeforeWarning
+                                                                            : kMaxPersistenceTime);
+  if (!may_warn || !has_error_code(status, ErrorCode::kUnavailable)) co_return status;
+  if constexpr (requires { response.durability_warning; })
+    response.durability_warning = status.error().message;
+  // The holder of a lease stops its nodes, so a recovery beside running nodes must find it.
+  co_return kIsOneOf<Request, RequestMaintenanceRequest, ExtendMaintenanceRequest>
+      ? verifier.check_map_delivery(epoch)
+      : Status();
+}
+
 // Connects the requests of a running Raft member to their handlers.
 class MonitorServer {
  public:
@@ -81,6 +121,7 @@ class MonitorServer {
     register_all_handlers();
     scope_.spawn(leader_.run_schedulers());
     scope_.spawn(verifier_.run_surveys());
+    if (options_.acceptance_observer) scope_.spawn(report_acceptance());
     scope_.spawn(leader_.get_monitor_reservation().run_expiry(client_));
   }
   ~MonitorServer() { map_history_.set_observer(nullptr); }
@@ -171,7 +212,20 @@ class MonitorServer {
     // Any commit raises the version. Before the acceptance, it would begin a second history.
     if (!check_served_version(context_.map) && verifier_.is_history_accepted())
       DODECA_CO_RETURN_IF_ERROR(co_await context_.commit_commands({}));
-    co_return co_await service.handle_request(std::move(request));
+    const bool needs_persistence = is_durable_change(request);
+    const bool may_warn = accepts_warning(request);
+    auto response = co_await service.handle_request(std::move(request));
+    if (response && needs_persistence) {
+      DODECA_CO_RETURN_IF_ERROR(
+          co_await persist_change<Request>(verifier_, context_.map.epoch, may_warn, *response));
+    }
+    co_return response;
+  }
+
+  Task<> report_acceptance() {
+    while (!context_.is_history_accepted)
+      co_await context_.runtime.sleep_for(kAcceptancePollInterval);
+    options_.acceptance_observer();
   }
 
   Status check_map_is_current() const {
@@ -243,7 +297,7 @@ class MonitorServer {
   LeaderContext context_;
   const WallTime start_time_ = context_.runtime.get_wall_time();
   const TimePoint monotonic_start_time_ = context_.get_time();
-  HistoryVerifier verifier_{context_, client_};
+  HistoryVerifier verifier_{context_, client_, options_.has_copied_directory};
   Leader leader_{context_, verifier_};
   TopologyService topology_service_{context_, leader_.get_detector(), leader_.get_move_scheduler()};
   MonitorGroupService monitor_group_service_{context_, leader_.get_lease_queue()};

@@ -28,6 +28,10 @@ struct MonitorOptions {
   // For tests: the version at which a new cluster starts.
   FeatureVersion initial_feature_version = kLatestFeatureVersion;
   CertificateSource get_certificates;  // May be empty.
+  // The files may be an old copy, so the acceptance of their history needs more nodes.
+  bool has_copied_directory = false;
+  // Runs once, when the nodes have accepted this monitor's history. May be empty.
+  std::function<void()> acceptance_observer;
 };
 
 // The monitor process. It serves protocol/monitor_protocol.h and protocol/admin_protocol.h.

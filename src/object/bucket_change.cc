@@ -37,12 +37,11 @@ Task<Result<Epoch>> send_request(ClusterConnection& connection, Request request,
   co_return response->epoch;
 }
 
-// The leader may take `extra_time` beyond `deadline` for its response.
+// The leader may take kMaxPersistenceTime beyond `deadline` for its response.
 template <class Request>
 Task<Result<Epoch>> send_with_arrival(ClusterConnection& connection, Request request,
                                       std::string name, bool is_deletion,
-                                      const Requester* requester, TimePoint deadline,
-                                      Duration extra_time) {
+                                      const Requester* requester, TimePoint deadline) {
   while (true) {
     if (requester != nullptr) {
       const Result<LeaderArrival> arrival =
@@ -58,7 +57,8 @@ Task<Result<Epoch>> send_with_arrival(ClusterConnection& connection, Request req
       DODECA_CO_RETURN_IF_ERROR(
           co_await record_bucket_arrival(connection, name, requester->get_arrival()));
     }
-    const Result<Epoch> epoch = co_await send_request(connection, request, deadline + extra_time);
+    const Result<Epoch> epoch =
+        co_await send_request(connection, request, deadline + kMaxPersistenceTime);
     if (!has_error_code(epoch, ErrorCode::kStaleEpoch)) co_return epoch;
   }
 }
@@ -91,13 +91,9 @@ Task<Result<Epoch>> change_bucket(ClusterConnection& connection, ChangeBucketReq
   if (connection.get_map()->header.feature_version < kFeatureVersion4)
     co_return co_await send_version3_request(connection, std::move(change), deadline);
   const auto* setting = std::get_if<SetBucketConfiguration>(&change);
-  const Duration extra_time = (setting != nullptr && setting->is_revocation) ||
-                                      std::holds_alternative<SetBucketVersioning>(change)
-                                  ? kMaxPersistenceTime
-                                  : 0s;
   const Result<Epoch> epoch = co_await send_with_arrival(
       connection, ChangeBucketRequest{change}, find_changed_name(change, *connection.get_map()),
-      std::holds_alternative<DeleteBucketRequest>(change), requester, deadline, extra_time);
+      std::holds_alternative<DeleteBucketRequest>(change), requester, deadline);
   if (!epoch || setting == nullptr || setting->change.section_name != LifecycleSection::kName)
     co_return epoch;
   DODECA_CO_RETURN_IF_ERROR(
@@ -110,8 +106,7 @@ Task<Result<Epoch>> change_identity(ClusterConnection& connection, ChangeIdentit
                                     const Requester& requester) {
   std::string name = request.change.name;
   return send_with_arrival(connection, std::move(request), std::move(name), /*is_deletion=*/false,
-                           &requester, connection.get_runtime().get_time() + kChangeTimeout,
-                           kMaxPersistenceTime);
+                           &requester, connection.get_runtime().get_time() + kChangeTimeout);
 }
 
 }  // namespace dodeca

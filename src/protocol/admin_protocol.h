@@ -4,6 +4,9 @@
 // An unknown name returns kNotFound, a bad value kInvalidArgument, and a request that does not fit
 // the cluster's state kFailedPrecondition. A refusal for safety is a response with a Refusal.
 //
+// The response to a change waits until the nodes have stored it for a recovery of the monitors. If
+// they cannot, it has a `durability_warning`, because the change may be needed to repair them.
+//
 // Wall-clock times are for display. Codes such as "NODE_DOWN" are stable; messages are not.
 
 #include "protocol/cluster_event.h"
@@ -118,6 +121,7 @@ struct RebalanceStatus {
   std::vector<std::string> destination_racks;  // Of the remaining moves.
   std::uint32_t rate_percent = 100;  // Of the throttle; lower while clients' latency is high.
   bool was_cancelled = false;        // The last one, while idle.
+  std::string durability_warning;
 };
 
 inline constexpr Duration kClientLoadWindow = 5s;
@@ -228,8 +232,8 @@ struct Blocker {
 
 struct Refusal {
   // "TOO_FEW_PIECES", "DISK_FULL", "MONITOR_MAJORITY", "BARRIER_TIMEOUT", "WAIT_TIMEOUT",
-  // "LEASE_WITHDRAWN", "LEASE_HELD" or "NODE_HAS_SLOTS". If several apply, this is the first, and
-  // `message` covers all.
+  // "LEASE_WITHDRAWN", "LEASE_HELD", "OBJECTS_LOST" or "NODE_HAS_SLOTS". If several apply, this is
+  // the first, and `message` covers all.
   std::string code;
   std::string message;
   std::uint32_t unsafe_group_count = 0;
@@ -274,6 +278,7 @@ struct MaintenanceResponse {
   std::vector<std::string> warnings;  // For example that writes have no slack at exactly 10 pieces.
   bool was_already_granted = false;
   std::vector<LeaseStatus> leases;  // Of the selected nodes.
+  std::string durability_warning;
 };
 
 // Changes nothing.
@@ -286,6 +291,7 @@ struct CheckMaintenanceRequest {
   std::uint32_t min_piece_count = kWriteQuorum;  // As in RequestMaintenanceRequest.
   // See get_lease_owner. If it is set, the check fails for a node that another owner has leased.
   std::optional<std::string> lease_owner;
+  bool ignores_lost_objects = false;  // As in RequestMaintenanceRequest.
 };
 
 // Completes when every selected node has a granted lease, or with a refusal that leaves no new
@@ -306,6 +312,9 @@ struct RequestMaintenanceRequest {
   ChangeOrigin origin;
   // 10 or 11: the available pieces that must remain in each group that loses one.
   std::uint32_t min_piece_count = kWriteQuorum;
+  // Otherwise a node gets no lease while it may hold a piece of a lost object that the return of an
+  // absent node could restore.
+  bool ignores_lost_objects = false;
 };
 
 inline constexpr Duration kRenewalInterval = 250ms;
@@ -343,6 +352,7 @@ struct LeaseListResponse {
   std::vector<LeaseStatus> leases;         // By node name.
   std::vector<QueuedRequestStatus> queue;  // Only for ListMaintenanceRequest. In order of arrival.
   std::optional<MonitorReservationStatus> monitor_reservation;  // Empty for an extension.
+  std::string durability_warning;
 };
 
 // Makes the leases of the selected nodes, which must all have a granted one, end `duration` from
@@ -460,6 +470,7 @@ struct ChangeResponse {
   Epoch epoch = 0;
   std::optional<Refusal> refusal;
   std::string message;  // What happened, and what happens next.
+  std::string durability_warning;
 };
 
 enum class NodeAction : std::uint8_t {
@@ -537,6 +548,7 @@ struct SettingStatus {
 struct SettingsResponse {
   Epoch epoch = 0;
   std::vector<SettingStatus> settings;
+  std::string durability_warning;
 };
 
 struct GetSettingsRequest {
@@ -564,6 +576,7 @@ struct CreateKeyRequest {
     Epoch epoch = 0;
     std::string access_key;
     std::string secret_key;
+    std::string durability_warning;
   };
 
   std::uint64_t request_id = 0;  // Random. It determines the access key id.

@@ -26,7 +26,7 @@ struct LeaderArrival {
   Duration max_time{};
 };
 
-// How long the leader waits for the nodes to store a revocation, before it responds.
+// How long the leader waits for the nodes to store a change, before it responds.
 inline constexpr Duration kMaxPersistenceTime = 5s;
 
 struct SetBucketConfiguration {

@@ -14,6 +14,7 @@ struct SurveyResponse {
   Epoch epoch = 0;             // Of the node's map.
   Epoch seal_epoch = 0;
   std::uint64_t segment_id = 0;  // See MapIdentity.
+  Epoch durable_epoch = 0;       // Of the map on the node's disk. Release 0.4.0 sends none.
 };
 
 // With a seal_epoch, the node durably stops accepting maps below it. It returns kFailedPrecondition
@@ -25,6 +26,8 @@ struct SurveyNodeRequest {
 
   PlacementId placement_id{};
   std::optional<Epoch> seal_epoch;
+  // The node first tries to make a map of at least this epoch durable. Release 0.4.0 ignores it.
+  Epoch required_durable_epoch = 0;
 };
 
 // Gives the node the recovered map, which names the new monitor. Returns when it is durable.

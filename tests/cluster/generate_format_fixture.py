@@ -330,7 +330,8 @@ def populate_cluster(cluster: ObservedCluster, backup_path: Path) -> JsonObject:
 
 
 def filter_member(member: tarfile.TarInfo) -> Optional[tarfile.TarInfo]:
-    if any(Path(member.name).match(pattern) for pattern in ("reserve", "index/LOG*", "logs/*")):
+    patterns = ("reserve*", "directory-marker", "index/LOG*", "logs/*")
+    if any(Path(member.name).match(pattern) for pattern in patterns):
         return None
     member.uid = member.gid = member.mtime = 0
     member.uname = member.gname = ""

@@ -97,6 +97,12 @@ def copy_directories(cluster: ObservedCluster, names: list[str], source: str, ta
         shutil.copytree(directory.with_suffix(source), directory.with_suffix(target))
 
 
+def remove_directory_markers(cluster: ObservedCluster) -> None:
+    """The monitors then cannot detect copied files, as after a copy of their whole disks."""
+    for name in FOUNDERS:
+        (cluster.get_data_directory(name) / "directory-marker").unlink(missing_ok=True)
+
+
 def start_watched_processes(cluster: ObservedCluster, names: list[str]) -> Callable[[], bool]:
     """Returns a test of whether the nodes among `names` have since registered and caught up."""
     offsets = {name: len(cluster.read_log(name)) for name in list_node_names(cluster)}
@@ -302,6 +308,67 @@ def test_node_and_gateway_that_followed_restored_monitors_rejoin(
     wait_until(have_nodes_joined, "every node has caught up")
 
 
+def wait_for_directory_markers(cluster: ObservedCluster) -> None:
+    def is_current(path: Path) -> bool:
+        return path.exists() and path.read_text().startswith(f"inode={path.stat().st_ino} ")
+
+    paths = [cluster.get_data_directory(name) / "directory-marker" for name in FOUNDERS]
+    wait_until(lambda: all(map(is_current, paths)), "the monitors have marked their directories")
+
+
+def wait_for_refusal_of_copies(cluster: ObservedCluster, waiting_nodes: list[str]) -> None:
+    wait_until(
+        lambda: cluster.run_command("status", check=False).stdout.count(
+            "down, waiting for other nodes"
+        ) == len(waiting_nodes),
+        "the nodes wait for their admission",
+    )
+    result = cluster.run_command("key", "list", check=False)
+    assert result.returncode == EXIT_FAILURE and "delete its file directory-marker" in result.stderr
+
+
+def test_restored_monitor_files_do_not_continue_with_equally_old_nodes(
+    cluster: ObservedCluster,
+) -> None:
+    monitors, nodes = list(FOUNDERS), list_node_names(cluster)
+    restored_names = [*monitors, *nodes[:8]]
+    wait_for_directory_markers(cluster)
+    cluster.control_processes("stop")
+    copy_directories(cluster, restored_names, "", ".old")
+    wait_until(start_watched_processes(cluster, [*monitors, *nodes]), "every node has caught up")
+    access_key = cluster.query_json("key", "create")["access_key"]
+    cluster.control_processes("stop")
+    copy_directories(cluster, monitors, "", ".original")
+    copy_directories(cluster, restored_names, ".old", "")
+    cluster.control_processes("start", *restored_names)
+    wait_for_refusal_of_copies(cluster, nodes[:8])
+
+    cluster.control_processes("stop")
+    copy_directories(cluster, monitors, ".original", "")
+    wait_until(start_watched_processes(cluster, [*monitors, *nodes]), "every node has caught up")
+    assert access_key in cluster.run_command("key", "list").stdout
+
+
+def test_moved_monitors_need_ten_owners_only_once(cluster: ObservedCluster) -> None:
+    monitors, nodes = list(FOUNDERS), list_node_names(cluster)
+    wait_for_directory_markers(cluster)
+    cluster.control_processes("stop")
+    copy_directories(cluster, monitors, "", ".moved")
+    copy_directories(cluster, monitors, ".moved", "")
+    cluster.control_processes("start", *monitors, *nodes[:9])
+    wait_for_refusal_of_copies(cluster, nodes[:9])
+    cluster.control_processes("start", nodes[9])
+
+    def can_list_keys() -> bool:
+        return cluster.run_command("key", "list", check=False).returncode == 0
+
+    wait_until(can_list_keys, "10 owners have confirmed the monitors")
+    wait_for_directory_markers(cluster)
+    cluster.control_processes("stop")
+    cluster.control_processes("start", *monitors, *nodes[:8])
+    wait_until(can_list_keys, "8 owners have confirmed the monitors")
+
+
 @expect_known_bug("L8")
 def test_equally_old_monitors_and_nodes_continue_the_old_history_until_the_remedy(
     cluster: ObservedCluster,
@@ -315,6 +382,7 @@ def test_equally_old_monitors_and_nodes_continue_the_old_history_until_the_remed
     cluster.control_processes("stop")
     copy_directories(cluster, monitors, "", ".original")
     copy_directories(cluster, [*monitors, *outdated_nodes], ".old", "")
+    remove_directory_markers(cluster)
 
     offsets = {name: len(cluster.read_log(name)) for name in outdated_nodes}
     cluster.control_processes("start", *monitors, *outdated_nodes)
@@ -367,6 +435,7 @@ def test_nodes_with_old_maps_do_not_follow_restored_monitors(cluster: ObservedCl
     cluster.control_processes("stop")
     copy_directories(cluster, monitors, "", ".original")
     copy_directories(cluster, monitors, ".old", "")
+    remove_directory_markers(cluster)
     offsets = {name: len(cluster.read_log(name)) for name in outdated_nodes}
     have_outdated_nodes_joined = start_watched_processes(cluster, [*monitors, *outdated_nodes])
     wait_until(

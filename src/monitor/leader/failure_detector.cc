@@ -201,7 +201,10 @@ bool FailureDetector::is_alive(NodeId node) const {
   const bool has_heartbeat = observation != nullptr && observation->time > min_time;
   // The previous leader may have found the node isolated, which its peers have yet to repeat.
   if (!context_.map.get_node(node).is_up) return has_heartbeat && !is_new_leader();
-  return has_heartbeat || std::max(liveness_time, grace_start_time_) > min_time;
+  // When all nodes start at once, their registrations can outlast the grace period.
+  const bool is_starting = observation == nullptr && context_.starting_nodes.contains(node) &&
+                           context_.get_time() < context_.election_time + kReconnectionTimeout;
+  return has_heartbeat || is_starting || std::max(liveness_time, grace_start_time_) > min_time;
 }
 
 const char* FailureDetector::get_down_reason(NodeId node) const {

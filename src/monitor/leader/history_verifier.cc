@@ -3,7 +3,7 @@
 #include "common/log.h"
 #include "common/name_list.h"
 #include "map/id_ranges.h"
-#include "map/owner_count.h"
+#include "monitor/directory_marker.h"
 #include "monitor/recovery/recovered_state.h"
 #include "protocol/bucket_protocol.h"
 
@@ -17,6 +17,8 @@ constexpr int kTargetDurableCount = kConfirmationQuorum + 2;
 constexpr Duration kSurveyInterval = 1s;
 constexpr Duration kCheckInterval = 25ms;
 constexpr Duration kConfirmationTimeout = 2s;
+// After this time without enough syncs in one group, the heartbeats ask all nodes for one.
+constexpr Duration kGroupSyncTimeout = 500ms;
 
 // `nodes` names those that have the other history, if any are known.
 Failure make_lost_state_error(std::string_view cause, std::string_view nodes = "") {
@@ -33,7 +35,8 @@ Failure make_lost_state_error(std::string_view cause, std::string_view nodes = "
 Failure make_unconfirmed_change_error(Epoch epoch) {
   return make_error(ErrorCode::kUnavailable,
                     "the monitors have the change, but fewer than {} owners of each placement "
-                    "group have stored epoch={}, so a recovery could undo it; start the nodes, "
+                    "group have stored epoch={}, so a recovery could undo it; start the nodes or "
+                    "free their disks, "
                     "and repeat the command",
                     kConfirmationQuorum, epoch);
 }
@@ -44,12 +47,14 @@ void HistoryVerifier::clear_observations() {
   observations_.clear();
   conflicts_.clear();
   context_.admission_request_times.clear();
+  context_.starting_nodes.clear();
   confirmation_expiry_time_ = missing_placement_expiry_time_ = TimePoint::min();
 }
 
 void HistoryVerifier::record_heartbeat(const HeartbeatRequest& heartbeat) {
   // A node that has yet to learn of a conflict may still send one.
   if (conflicts_.contains(heartbeat.node)) return;
+  context_.starting_nodes.erase(heartbeat.node);
   if (context_.map.get_node(heartbeat.node).is_up) {
     context_.admission_request_times.erase(heartbeat.node);
   } else if (context_.awaits_acceptance() && heartbeat.is_serving) {
@@ -105,9 +110,10 @@ Task<> HistoryVerifier::fetch_leader_acceptance() {
   }
 }
 
-Task<> HistoryVerifier::survey_node(NodeId node) {
+Task<> HistoryVerifier::survey_node(NodeId node, Epoch required_durable_epoch) {
   const Result<SurveyResponse> response = co_await client_.call(
-      context_.map.get_node(node).address, SurveyNodeRequest{}, kSurveyInterval);
+      context_.map.get_node(node).address,
+      SurveyNodeRequest{.required_durable_epoch = required_durable_epoch}, kSurveyInterval);
   if (!response) co_return;
   const MapIdentity node_map{response->placement_id, response->epoch, response->segment_id};
   // A node has later maps than a leader that has been deposed.
@@ -121,6 +127,11 @@ Task<> HistoryVerifier::survey_node(NodeId node) {
     if (has_same_placement && response->seal_epoch <= context_.map.epoch) {
       observations_[node].expiry_time = context_.get_time() + kConfirmationLifetime;
       observations_[node].map_epoch = response->epoch;
+      // A recovery counts a node only with its registered disk.
+      if (required_durable_epoch > 0 && response->disk_id == context_.map.get_node(node).disk_id) {
+        observations_[node].durable_epoch = response->durable_epoch;
+        durable_epoch_advanced_.notify_all();
+      }
     }
     co_return;
   }
@@ -182,11 +193,11 @@ NodeSet HistoryVerifier::list_following_nodes() const {
   return select_nodes([now](const Observation& entry) { return now < entry.expiry_time; });
 }
 
-int HistoryVerifier::count_consenting_owners(NodeSet nodes) const {
+OwnerCountRange HistoryVerifier::count_consenting_owners(NodeSet nodes) const {
   for (const NodeId node : get_node_ids(context_.map)) {
     if (context_.map.get_node(node).is_declared_lost) nodes.insert(node);
   }
-  return nodes.empty() ? 0 : count_owners_per_group(context_.map, nodes).maximum;
+  return nodes.empty() ? OwnerCountRange() : count_owners_per_group(context_.map, nodes);
 }
 
 bool HistoryVerifier::is_history_accepted() {
@@ -195,15 +206,19 @@ bool HistoryVerifier::is_history_accepted() {
     next_acceptance_check_time_ = context_.get_time() + kCheckInterval;
     NodeSet nodes = list_following_nodes();
     for (const auto& [node, time] : context_.admission_request_times) nodes.insert(node);
+    const OwnerCountRange counts = count_consenting_owners(std::move(nodes));
+    // A copy needs the witnesses of a recovery, among which every acknowledged change is known.
     context_.is_history_accepted =
-        check_history() && count_consenting_owners(std::move(nodes)) >= kReadQuorum;
+        check_history() &&
+        (has_copied_directory_ ? counts.minimum >= kWriteQuorum : counts.maximum >= kReadQuorum);
   }
   return !context_.awaits_acceptance();
 }
 
 bool HistoryVerifier::has_command_confirmation() {
-  return is_confirmed() || (is_history_accepted() &&
-                            count_consenting_owners(list_following_nodes()) >= kConfirmationQuorum);
+  return is_confirmed() ||
+         (is_history_accepted() &&
+          count_consenting_owners(list_following_nodes()).maximum >= kConfirmationQuorum);
 }
 
 int HistoryVerifier::get_required_owner_count() const {
@@ -235,6 +250,15 @@ Task<Status> HistoryVerifier::wait_for_nodes(std::function<bool()> is_ready) {
     if (context_.get_time() >= deadline) break;
     co_await context_.runtime.sleep_for(kCheckInterval);
   }
+  if (awaits_acceptance_of_copy()) {
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "the leader runs on a copy of its directory, and fewer than {} owners of "
+        "some placement group confirm that the copy is current; start the nodes, or start the "
+        "monitors on their original directories; if the monitors have not run since they were "
+        "copied, stop each, delete its file {} and start it",
+        kWriteQuorum, kDirectoryMarkerName);
+  }
   co_return make_error(ErrorCode::kUnavailable,
                        "the monitors reach fewer than {} owners of each placement group, so a "
                        "recovery may have replaced them, or their disks may be outdated; start the "
@@ -259,30 +283,51 @@ Task<Status> HistoryVerifier::wait_for_command_confirmation() {
 // The node counts by its request, since a survey misses one with a new address or an empty disk.
 Task<Status> HistoryVerifier::wait_for_admission(const std::string& name) {
   const std::optional<NodeId> node = find_node_by_name(context_.map, name);
-  if (node && !conflicts_.contains(*node) && context_.awaits_acceptance()) {
-    context_.admission_request_times[*node] = context_.get_time();
+  if (node && !conflicts_.contains(*node)) {
+    context_.starting_nodes.insert(*node);
+    if (context_.awaits_acceptance()) context_.admission_request_times[*node] = context_.get_time();
   }
   return wait_for_acceptance();
 }
 
-Task<Status> HistoryVerifier::wait_for_map_delivery() {
+Status HistoryVerifier::check_map_delivery(Epoch epoch) const {
+  const NodeSet nodes =
+      select_nodes([epoch](const Observation& entry) { return entry.map_epoch >= epoch; });
+  if (count_consenting_owners(nodes).maximum >= kConfirmationQuorum) return {};
+  return make_unconfirmed_change_error(epoch);
+}
+
+OwnerCountRange HistoryVerifier::count_durable_owners(Epoch epoch) const {
+  return count_owners_per_group(context_.map, select_nodes([epoch](const Observation& entry) {
+                                  return entry.durable_epoch >= epoch;
+                                }));
+}
+
+Task<Status> HistoryVerifier::persist_map_on_one_group(Duration timeout) {
   if (context_.map.header.placement_state != PlacementState::kActive) co_return {};
   const Epoch epoch = context_.map.epoch;
-  // The heartbeats suffice, but a survey of one group is faster.
-  std::array<TaskScope, kSlotCount> surveys;
-  const Status status = co_await wait_for_nodes([&] {
-    const NodeSet nodes =
-        select_nodes([epoch](const Observation& entry) { return entry.map_epoch >= epoch; });
-    if (count_consenting_owners(nodes) >= kConfirmationQuorum) return true;
-    for (int index = 0; index < kSlotCount; ++index) {
-      const NodeId owner = context_.map.groups.front().slots[index].owner;
-      if (!nodes.contains(owner) && surveys[index].empty())
-        surveys[index].spawn(survey_node(owner));
-    }
-    return false;
-  });
-  if (!has_error_code(status, ErrorCode::kUnavailable)) co_return status;
-  co_return make_unconfirmed_change_error(epoch);
+  const TimePoint start_time = context_.get_time();
+  const std::array<SlotAssignment, kSlotCount> slots = context_.map.groups.front().slots;
+  const auto is_durable = [&](const SlotAssignment& slot) {
+    const auto entry = observations_.find(slot.owner);
+    return entry != observations_.end() && entry->second.durable_epoch >= epoch;
+  };
+  TaskScope surveys;
+  for (const SlotAssignment& slot : slots) {
+    if (!is_durable(slot)) surveys.spawn(survey_node(slot.owner, epoch));
+  }
+  while (std::ranges::count_if(slots, is_durable) < kConfirmationQuorum) {
+    co_await durable_epoch_advanced_.wait_until(context_.runtime,
+                                                context_.get_time() + kCheckInterval);
+    DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
+    DODECA_CO_RETURN_IF_ERROR(check_history());
+    const Duration duration = context_.get_time() - start_time;
+    if (!surveys.empty() && duration < kGroupSyncTimeout) continue;
+    required_durable_epoch_ = std::max(required_durable_epoch_, epoch);
+    if (count_durable_owners(epoch).maximum >= kConfirmationQuorum) break;
+    if (duration >= timeout || !is_confirmed()) co_return make_unconfirmed_change_error(epoch);
+  }
+  co_return {};
 }
 
 Task<Status> HistoryVerifier::persist_map_on_nodes() {
@@ -294,9 +339,7 @@ Task<Status> HistoryVerifier::persist_map_on_nodes() {
     co_await context_.runtime.sleep_for(kCheckInterval);
     DODECA_CO_RETURN_IF_ERROR(context_.check_leadership());
     DODECA_CO_RETURN_IF_ERROR(check_history());
-    counts = count_owners_per_group(context_.map, select_nodes([epoch](const Observation& entry) {
-                                      return entry.durable_epoch >= epoch;
-                                    }));
+    counts = count_durable_owners(epoch);
   } while (counts.minimum < kTargetDurableCount && context_.get_time() < deadline);
   if (counts.maximum >= kConfirmationQuorum) co_return {};
   co_return make_unconfirmed_change_error(epoch);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "map/owner_count.h"
 #include "monitor/leader/leader_context.h"
 #include "protocol/recovery_protocol.h"
 
@@ -13,7 +14,9 @@ class HistoryVerifier {
   // How long a node counts as following this leader. A recovery waits this long after its seal.
   static constexpr Duration kConfirmationLifetime = 2s;
 
-  HistoryVerifier(LeaderContext& context, RpcClient& client) : context_(context), client_(client) {}
+  // See MonitorOptions for `has_copied_directory`.
+  HistoryVerifier(LeaderContext& context, RpcClient& client, bool has_copied_directory = false)
+      : context_(context), client_(client), has_copied_directory_(has_copied_directory) {}
 
   // Never completes. A leader asks the nodes that send no heartbeats for their maps, and a follower
   // asks its leader whether they have accepted the history.
@@ -33,6 +36,10 @@ class HistoryVerifier {
   bool has_command_confirmation();
   // Of one group, for the next step toward that confirmation.
   int get_required_owner_count() const;
+  // Returns whether that step instead needs kWriteQuorum owners of every group.
+  bool awaits_acceptance_of_copy() const {
+    return has_copied_directory_ && context_.awaits_acceptance();
+  }
 
   // Waits until this leader may commit maps.
   Task<Status> wait_for_acceptance();
@@ -43,11 +50,14 @@ class HistoryVerifier {
   Task<Status> wait_for_command_confirmation();
   // Waits until the starting node `name` may follow this leader.
   Task<Status> wait_for_admission(const std::string& name);
-  // Waits until every later recovery will find the present map, or a newer one, on the nodes.
+  // Waits until every later recovery will find the present map, or a newer one, on the nodes. Only
+  // the owners of one group sync, unless too few of them can. Returns kUnavailable after `timeout`.
+  Task<Status> persist_map_on_one_group(Duration timeout);
+  // The same, but all nodes sync, so that the map outlasts more lost or old disks.
   Task<Status> persist_map_on_nodes();
-  // The same without a sync, so only for a recovery before which those nodes have not crashed. It
+  // Returns kUnavailable unless a recovery before which no node has crashed will find `epoch`. It
   // counts the nodes like wait_for_command_confirmation.
-  Task<Status> wait_for_map_delivery();
+  Status check_map_delivery(Epoch epoch) const;
 
  private:
   struct Observation {
@@ -56,18 +66,20 @@ class HistoryVerifier {
     Epoch map_epoch = 0;
   };
 
-  Task<> survey_node(NodeId node);
+  Task<> survey_node(NodeId node, Epoch required_durable_epoch = 0);
+  OwnerCountRange count_durable_owners(Epoch epoch) const;
   Task<> fetch_leader_acceptance();
   NodeSet select_nodes(const std::function<bool(const Observation&)>& is_included) const;
   NodeSet list_conflicting_nodes() const;
   NodeSet list_following_nodes() const;
-  // Returns the most owners of one group that are in `nodes` or are declared lost.
-  int count_consenting_owners(NodeSet nodes) const;
+  // Counts the owners that are in `nodes` or are declared lost.
+  OwnerCountRange count_consenting_owners(NodeSet nodes) const;
   bool is_confirmed();
   Task<Status> wait_for_nodes(std::function<bool()> is_ready);
 
   LeaderContext& context_;
   RpcClient& client_;
+  const bool has_copied_directory_;
   std::map<NodeId, Observation> observations_;
   std::map<NodeId, std::string> conflicts_;  // Why the map does not continue that of the node.
   std::optional<Epoch> recovered_epoch_;     // Of a node that follows the monitors of a recovery.
@@ -78,6 +90,7 @@ class HistoryVerifier {
   TimePoint missing_placement_expiry_time_ = TimePoint::min();
   TimePoint confirmation_expiry_time_ = TimePoint::min();
   Epoch required_durable_epoch_ = 0;
+  Notifier durable_epoch_advanced_;
   TaskScope surveys_;
 };
 

@@ -64,7 +64,7 @@ class Leader {
   MoveScheduler move_scheduler_{context_, detector_, client_load_};
   RebuildScheduler rebuild_scheduler_{context_, detector_, move_scheduler_, client_load_};
   LeaseQueue lease_queue_{context_, detector_, [this] { request_scheduling(); }};
-  MaintenanceService maintenance_service_{context_, detector_, lease_queue_, verifier_};
+  MaintenanceService maintenance_service_{context_, detector_, lease_queue_};
   RegistrationService registration_service_{context_, detector_};
   CollectionScheduler collection_scheduler_{context_, detector_};
   GatewayRegistry gateways_;

@@ -57,6 +57,7 @@ class LeaderContext {
   // term, because the restoration of a monitor ends its process. HistoryVerifier sets both fields.
   bool is_history_accepted = false;
   std::map<NodeId, TimePoint> admission_request_times;
+  NodeSet starting_nodes;  // They have requested their admission, and sent no heartbeat since.
   // Raft changes the membership outside of the state machine, so no lease begins meanwhile.
   int monitor_change_count = 0;
   ProcessRegistry processes;

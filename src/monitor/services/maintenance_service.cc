@@ -44,11 +44,7 @@ Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
 
 Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
     RequestMaintenanceRequest request) {
-  Result<MaintenanceResponse> response = co_await queue_.request_leases(std::move(request));
-  if (response && !response->refusal) {
-    DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_map_delivery());
-  }
-  co_return response;
+  return queue_.request_leases(std::move(request));
 }
 
 Task<Result<EmptyResponse>> MaintenanceService::handle_request(RenewMaintenanceRequest request) {
@@ -64,7 +60,6 @@ Task<Result<LeaseListResponse>> MaintenanceService::handle_request(
   DODECA_CO_RETURN_IF_ERROR(selection);
   DODECA_CO_RETURN_IF_ERROR(
       co_await extend_leases(context_, selection->nodes, request.duration, request.origin));
-  DODECA_CO_RETURN_IF_ERROR(co_await verifier_.wait_for_map_delivery());
   co_return LeaseListResponse{context_.map.epoch, make_lease_statuses(context_, selection->nodes)};
 }
 

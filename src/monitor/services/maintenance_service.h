@@ -1,6 +1,5 @@
 #pragma once
 
-#include "monitor/leader/history_verifier.h"
 #include "monitor/leader/lease_queue.h"
 
 namespace dodeca {
@@ -8,9 +7,8 @@ namespace dodeca {
 // The leader's handlers of the maintenance requests. The caller has confirmed the leadership.
 class MaintenanceService {
  public:
-  MaintenanceService(LeaderContext& context, FailureDetector& detector, LeaseQueue& queue,
-                     HistoryVerifier& verifier)
-      : context_(context), detector_(detector), queue_(queue), verifier_(verifier) {}
+  MaintenanceService(LeaderContext& context, FailureDetector& detector, LeaseQueue& queue)
+      : context_(context), detector_(detector), queue_(queue) {}
 
   Task<Result<MaintenanceResponse>> handle_request(CheckMaintenanceRequest request);
   Task<Result<MaintenanceResponse>> handle_request(RequestMaintenanceRequest request);
@@ -24,7 +22,6 @@ class MaintenanceService {
   LeaderContext& context_;
   FailureDetector& detector_;
   LeaseQueue& queue_;
-  HistoryVerifier& verifier_;
 };
 
 }  // namespace dodeca

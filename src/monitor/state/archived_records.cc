@@ -5,6 +5,11 @@
 namespace dodeca {
 
 void archive_node_records(MonitorState& state) {
+  std::optional<std::uint64_t>& throttle = state.map.header.archived_throttle;
+  if (state.map.header.feature_version >= kFeatureVersion5 &&
+      throttle.value_or(kDefaultThrottle) != state.throttle_bytes_per_second) {
+    throttle = state.throttle_bytes_per_second;
+  }
   state.map.header.archived_records.clear();
   for (const NodeId id : get_node_ids(state.map)) {
     const NodeRecord& record = state.get_record(id);
@@ -16,6 +21,8 @@ void archive_node_records(MonitorState& state) {
 }
 
 void restore_node_records(MonitorState& state) {
+  if (const auto throttle = state.map.header.archived_throttle)
+    state.throttle_bytes_per_second = *throttle;
   std::map<NodeId, ArchivedNodeRecord> archived_records = state.map.header.archived_records;
   for (const NodeId id : get_node_ids(state.map)) {
     const ArchivedNodeRecord& archived = archived_records[id];

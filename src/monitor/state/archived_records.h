@@ -6,7 +6,7 @@
 
 namespace dodeca {
 
-// Copies the node records into MapHeader::archived_records.
+// Copies the node records and the rebalance throttle into the MapHeader.
 void archive_node_records(MonitorState& state);
 // Copies them back.
 void restore_node_records(MonitorState& state);

@@ -70,6 +70,11 @@ class StatusBuilder {
     if (verifier.has_command_confirmation()) return;
     std::string detail = fmt::format("{} owners of one placement group must answer",
                                      verifier.get_required_owner_count());
+    if (verifier.awaits_acceptance_of_copy()) {
+      detail = fmt::format(
+          "the leader's directory is a copy, so {} owners of every placement group must answer",
+          kWriteQuorum);
+    }
     const NodeSet waiting_nodes =
         select_nodes([this](NodeId id, const NodeInfo&) { return context_.awaits_admission(id); });
     if (!waiting_nodes.empty()) {

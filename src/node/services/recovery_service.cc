@@ -5,6 +5,11 @@
 #include "runtime/work_scheduler.h"
 
 namespace dodeca {
+namespace {
+
+constexpr Duration kMapArrivalTimeout = 1s;
+
+}  // namespace
 
 RecoveryService::RecoveryService(RpcServer& server, Runtime& runtime, MapHistory& history,
                                  MapArchive& map_archive, ShardTable& table, std::string name,
@@ -20,9 +25,18 @@ RecoveryService::RecoveryService(RpcServer& server, Runtime& runtime, MapHistory
 }
 
 Task<Result<SurveyResponse>> RecoveryService::handle_request(SurveyNodeRequest request) {
+  if (const Epoch epoch = request.required_durable_epoch; !map_archive_.is_durable(epoch)) {
+    if (co_await history_.wait_for_epoch(epoch, runtime_.get_time() + kMapArrivalTimeout))
+      std::ignore = co_await map_archive_.persist_epoch(epoch);
+  }
   const MapIdentity map = get_map_identity(*history_.get_map());
-  const SurveyResponse response{
-      name_, disk_id_, map.placement_id, map.epoch, history_.get_seal_epoch(), map.segment_id};
+  const SurveyResponse response{name_,
+                                disk_id_,
+                                map.placement_id,
+                                map.epoch,
+                                history_.get_seal_epoch(),
+                                map.segment_id,
+                                map_archive_.get_durable_epoch()};
   if (!request.seal_epoch || request.placement_id != response.placement_id) co_return response;
   if (*request.seal_epoch <= std::max(response.epoch, response.seal_epoch)) {
     co_return make_error(ErrorCode::kFailedPrecondition,

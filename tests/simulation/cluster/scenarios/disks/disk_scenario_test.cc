@@ -162,10 +162,15 @@ TEST_F(DiskScenarioTest, MapJournalRecordOfFailedSyncIsDurableAfterRestart) {
   run_for(40s);
   const std::size_t synced_size = node.disk->read_file(MapArchive::kFileName).size();
   // The record spans pages that no later append writes again.
+  const auto partition = cluster_.add_partition({{&node}});
   for (int index = 0; index < 200; ++index) {
     ASSERT_TRUE(cluster_.call_leader(
         CreateBucketRequest{fmt::format("{:063}", index), std::uint64_t(index + 2)}));
   }
+  // The node must receive the maps without the leader's requests to sync each of them.
+  run_for(2s);
+  cluster_.reset_connections(node);
+  cluster_.remove_partition(partition);
   restart_after_failed_sync(node);
   ASSERT_GT(node.disk->read_file(MapArchive::kFileName).size(), synced_size + 8192);
   run_for(5s);

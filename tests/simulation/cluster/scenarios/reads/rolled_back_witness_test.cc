@@ -1,7 +1,11 @@
 // A recovery whose witnesses have all missed or forgotten a switch of the group's slots.
 
+#include "map/admission.h"
 #include "monitor/recovery/backup.h"
 #include "monitor/recovery/recovery.h"
+#include "protocol/bucket_protocol.h"
+#include "protocol/health_protocol.h"
+#include "protocol/identity_protocol.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
 #include "support/known_bug.h"
 
@@ -112,15 +116,21 @@ TEST_F(RolledBackWitnessTest, ThreeTrustedOldDisksHideNoSwitchWithASavedWrite) {
   EXPECT_KNOWN_BUG("U2", !outcome || outcome->found_epoch >= switch_epoch);
 }
 
-TEST_F(RolledBackWitnessTest, KeepsASettingThatPrecedesACrashOfAllMachines) {
-  for (Machine* node : owners_) cluster_.start_machine(*node);
-  ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
-  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"scrub_period", "9d"}));
-  lose_monitors_and_roll_back(0);
-  for (Machine* node : owners_) cluster_.start_machine(*node);
-  cluster_.simulator.run_for(1s);
-  start_recovered_cluster(recover_from_backup(/*trusts_disks=*/false).value());
-  EXPECT_KNOWN_BUG("M34", cluster_.get_map().header.settings.contains("scrub_period"));
+TEST_F(RolledBackWitnessTest, ReturningOwnersKeepTheWriteOfAHiddenSwitch) {
+  ASSERT_NO_FATAL_FAILURE(replace_owners(5));
+  ASSERT_TRUE(cluster_.put_object("key", kNewSize));
+  lose_monitors_and_roll_back(3);
+  start_recovered_cluster(recover_from_backup().value());
+  EXPECT_THAT(cluster_.get_health_check("SHARDS_FORGOTTEN").message,
+              testing::HasSubstr(owners_[0]->name));
+
+  for (Machine* node : std::span(owners_).first(5)) cluster_.crash_machine(*node, CrashMode::kKill);
+  for (Machine* node : std::span(owners_).first(5))
+    ASSERT_FALSE(cluster_.change_node(NodeAction::kDeclareLost, *node).value().refusal);
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(60s));
+  EXPECT_EQ(cluster_.read_object("key").value_or(0), kNewSize);
+  cluster_.simulator.run_for(2 * kHealthReportInterval);
+  EXPECT_EQ(cluster_.get_health_check("SHARDS_FORGOTTEN").code, "");
 }
 
 TEST_F(RolledBackWitnessTest, NewerBackupOfAnotherSecretKeepsItsMapAndTheKeysOfTheNodes) {
@@ -139,6 +149,59 @@ TEST_F(RolledBackWitnessTest, NewerBackupOfAnotherSecretKeepsItsMapAndTheKeysOfT
   EXPECT_EQ(cluster_.get_map().header.settings.at("scrub_period"), "9d");
   EXPECT_EQ(cluster_.get_map().access_keys, expected_keys);
 }
+
+struct OperatorChange {
+  std::string name;
+  std::function<bool(ScriptedCluster&)> send_request;
+  std::function<bool(ScriptedCluster&)> is_in_effect;
+};
+
+void PrintTo(const OperatorChange& change, std::ostream* stream) { *stream << change.name; }
+
+template <class Request>
+auto make_sender(Request request) {
+  return [request](ScriptedCluster& cluster) { return cluster.call_leader(request).has_value(); };
+}
+
+const std::vector<OperatorChange> kOperatorChanges = {
+    {"Setting", make_sender(SetSettingRequest{"scrub_period", "9d"}),
+     [](auto& cluster) { return cluster.get_map().header.settings.contains("scrub_period"); }},
+    {"Key", make_sender(CreateKeyRequest{1}),
+     [](auto& cluster) { return !cluster.get_map().access_keys.empty(); }},
+    {"User", make_sender(ChangeIdentityRequest{{.name = "user/new", .id = 1, .value = Identity()}}),
+     [](auto& cluster) { return cluster.get_map().identities.contains("user/new"); }},
+    {"Bucket", make_sender(ChangeBucketRequest{CreateBucketRequest{"new", 77}}),
+     [](auto& cluster) { return cluster.get_map().buckets.contains("new"); }},
+    {"RackName", make_sender(RenameRackRequest{"r01", "new"}),
+     [](auto& cluster) {
+       return std::ranges::count(cluster.get_map().nodes, "new", &NodeInfo::rack) > 0;
+     }},
+    {"Throttle", make_sender(ThrottleRebalanceRequest{RebalanceStatus::kUnlimitedRate}),
+     [](auto& cluster) {
+       return cluster.get_status().rebalance.throttle_bytes_per_second ==
+              RebalanceStatus::kUnlimitedRate;
+     }},
+    {"Lease", make_sender(RequestMaintenanceRequest{{.racks = {"r12"}}, 1h}),
+     [](auto& cluster) { return get_leased_racks(cluster.get_map()).contains("r12"); }},
+};
+
+class OperatorChangeTest : public RolledBackWitnessTest,
+                           public testing::WithParamInterface<OperatorChange> {};
+
+TEST_P(OperatorChangeTest, OutlastsACrashOfAllNodesAndTheLossOfAllMonitors) {
+  for (Machine* node : owners_) cluster_.start_machine(*node);
+  ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
+  ASSERT_FALSE(GetParam().is_in_effect(cluster_));
+  ASSERT_TRUE(GetParam().send_request(cluster_));
+  lose_monitors_and_roll_back(0);
+  for (Machine* node : owners_) cluster_.start_machine(*node);
+  cluster_.simulator.run_for(1s);
+  start_recovered_cluster(recover_from_backup(/*trusts_disks=*/false).value());
+  EXPECT_TRUE(GetParam().is_in_effect(cluster_));
+}
+
+INSTANTIATE_TEST_SUITE_P(Changes, OperatorChangeTest, testing::ValuesIn(kOperatorChanges),
+                         testing::PrintToStringParamName());
 
 // The parameter is the number of rolled-back disks.
 class DefaultWitnessCountTest : public RolledBackWitnessTest,

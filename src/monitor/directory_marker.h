@@ -1,0 +1,20 @@
+#pragma once
+
+// A file that names its own inode, and so shows whether a monitor's directory has been copied. A
+// copy of the whole file system keeps the inodes, and is not detected.
+
+#include <filesystem>
+
+#include "common/result.h"
+
+namespace dodeca {
+
+inline constexpr const char* kDirectoryMarkerName = "directory-marker";
+
+// Returns false if `directory` has no marker.
+bool is_copied_directory(const std::filesystem::path& directory);
+// Replaces the marker by a new inode. It does not sync: the former marker is valid or errs toward
+// a copy, and an empty one counts as none.
+Status write_directory_marker(const std::filesystem::path& directory);
+
+}  // namespace dodeca
