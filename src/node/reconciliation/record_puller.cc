@@ -16,6 +16,8 @@ namespace {
 
 // What the listings of a sync cost in the scheduler.
 constexpr std::uint64_t kSyncCost = 16;
+// A source that is silent for longer is replaced by an equal one, if the pull has yet to begin.
+constexpr Duration kMaxSourceSilence = 100ms;
 
 // A listing of the local writes would also visit every blob whose record a checkpoint has
 // discarded.
@@ -197,8 +199,6 @@ Task<Status> RecordPuller::pull_records(ShardId shard, SlotSet slots,
     if (!status && has_error_code(sources, ErrorCode::kUnavailable)) break;
     DODECA_CO_RETURN_IF_ERROR(sources);
     for (Source source : *sources) {
-      if (options.waits_for_turn && get_work_class(shard) == WorkClass::kRepair)
-        select_equal_source(source);
       source.options = options;
       status = co_await pull_differences(shard, source);
       options.waits_for_turn = false;
@@ -212,16 +212,20 @@ Task<Status> RecordPuller::pull_records(ShardId shard, SlotSet slots,
   co_return status;
 }
 
-// The summaries of all shards arrive together, so the fastest peer would be the source of all.
+// The summaries of all shards arrive together, so the fastest peer would be the source of all. It
+// may also have frozen while this pull waited.
 void RecordPuller::select_equal_source(Source& source) const {
-  if (source.synced_slots.empty()) return;
   const GroupId group = source.header.shard.group;
-  auto position = static_cast<int>(mix_bits(to_integer(group)) % source.synced_slots.size());
+  const GroupRoute route = make_route(*connection_.get_map(), group);
+  const SlotSet slots =
+      source.synced_slots & get_responsive_slots(connection_, route, kMaxSourceSilence);
+  if (slots.empty()) return;
+  auto position = static_cast<int>(mix_bits(to_integer(group)) % slots.size());
   for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
-    if (!source.synced_slots.contains(slot) || position-- != 0) continue;
+    if (!slots.contains(slot) || position-- != 0) continue;
     // The header keeps the epoch of the summary, so a new owner of that slot rejects it.
     source.header.shard.slot = slot;
-    source.address = make_route(*connection_.get_map(), group).holders[slot].address;
+    source.address = route.holders[slot].address;
   }
 }
 
@@ -273,10 +277,10 @@ Task<Result<bool>> RecordPuller::offer_summary(ShardId shard, SlotIndex slot) {
   if (!summary->is_synced)
     co_return make_error(ErrorCode::kUnavailable, "slot={} is syncing", slot);
   if (summary->root_hash == status->root_hash) co_return true;
-  const Source source{route.holders[slot].address,
-                      request.header,
-                      summary->root_hash,
-                      {.skips_recent_commits = true}};
+  Source source{route.holders[slot].address,
+                request.header,
+                summary->root_hash,
+                {.skips_recent_commits = true}};
   DODECA_CO_RETURN_IF_ERROR(co_await pull_differences(shard, source));
   co_return false;
 }
@@ -292,15 +296,18 @@ void RecordPuller::observe_refused_commit(ShardId shard) {
   state.contents_changed.notify_all();
 }
 
-Task<Status> RecordPuller::pull_differences(ShardId shard, Source source) {
+Task<Status> RecordPuller::pull_differences(ShardId shard, Source& source) {
   const Result<ShardStatus> status = table_.get_stored_status(shard);
   DODECA_CO_RETURN_IF_ERROR(status);
   if (status->root_hash == source.root_hash) co_return {};
   // A returning node starts all of its syncs at once, so that their summaries share one message per
   // peer. A lower weight than that of their repairs spreads the rest over the whole catch-up.
-  if (source.options.waits_for_turn && get_work_class(shard) == WorkClass::kRepair)
+  const bool is_paced =
+      source.options.waits_for_turn && get_work_class(shard) == WorkClass::kRepair;
+  if (is_paced)
     co_await connection_.get_runtime().get_scheduler().wait_for_turn(WorkClass::kMove, kSyncCost);
   const Semaphore::Permit permit = co_await concurrent_pulls_.acquire();
+  if (is_paced) select_equal_source(source);
   co_return co_await pull_tree(shard, source);
 }
 

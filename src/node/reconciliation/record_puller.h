@@ -111,9 +111,10 @@ class RecordPuller {
   Task<Result<std::vector<Source>>> find_sources(
       ShardId shard, SlotSet slots, std::function<bool(const PulledSources&)> is_sufficient,
       Epoch checkpoint_epoch, bool requires_owner_sync = true);
-  // Replaces `source` by one of its synced_slots that depends on the group.
+  // Replaces `source` by one of its responsive synced_slots that depends on the group.
   void select_equal_source(Source& source) const;
-  Task<Status> pull_differences(ShardId shard, Source source);
+  // May apply select_equal_source to `source`.
+  Task<Status> pull_differences(ShardId shard, Source& source);
   Task<Status> pull_tree(ShardId shard, Source source);
   // Returns the position of the source's SavedKeyLog when it listed the children of `range`.
   Task<Result<std::uint64_t>> pull_range(ShardId shard, const Source& source, SummaryRange range);
