@@ -101,14 +101,19 @@ TEST(PausedNodeTest, HealthNamesANodeThatMissesWritesRepeatedly) {
   EXPECT_TRUE(load.stop_load());
 }
 
-TEST(PausedNodeTest, HealthNamesANodeWithABacklogBeforeAnyGroupIsOverdue) {
-  ScriptedCluster cluster({.group_count = 64});
+// The parameter is the seed.
+class NodeBacklogTest : public testing::TestWithParam<int> {};
+
+// The backlog must exceed kMinReportedBacklogPieces at a heartbeat, although the node can store 250
+// pieces between two of them.
+TEST_P(NodeBacklogTest, HealthNamesTheNodeBeforeAnyGroupIsOverdue) {
+  ScriptedCluster cluster({.group_count = 64}, GetParam());
   Machine& node = *cluster.get_nodes()[6];
   node.disk->get_options().device = {2ms, 1'000'000};
   WriteLoad load(cluster, 64 << 10);
   const auto partition = cluster.add_partition({{&node}, cluster.get_gateways()});
   load.start_open_loop(3ms);
-  cluster.simulator.run_for(1s);
+  cluster.simulator.run_for(2s);
   ASSERT_TRUE(load.stop_load());
   cluster.reset_connections(node);
   cluster.remove_partition(partition);
@@ -121,6 +126,8 @@ TEST(PausedNodeTest, HealthNamesANodeWithABacklogBeforeAnyGroupIsOverdue) {
   EXPECT_TRUE(cluster.wait_until(std::not_fn(has_warning), 20s));
   EXPECT_EQ(cluster.get_status().group_count_by_available_pieces[12], 64);
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, NodeBacklogTest, testing::Range(1, 5));
 
 }  // namespace
 }  // namespace dodeca
