@@ -3,6 +3,7 @@
 #include "cli/roll/roll_presence.h"
 #include "cluster/decision_timeout.h"
 #include "command/admin_client.h"
+#include "common/name_list.h"
 #include "common/units.h"
 #include "map/lease_owner.h"
 #include "monitor/services/node_selector.h"
@@ -286,20 +287,45 @@ void add_monitor_reservation(Report& report, const LeaseListResponse& response) 
                                                       std::chrono::system_clock::now()));
 }
 
+// Returns the nodes whose extension would permit an unsafe stop. The lease of a stopped node is
+// always extended, because it holds back a rebuild.
+std::set<std::string> find_unsafe_running_nodes(const MaintenanceResponse& check) {
+  std::set<std::string> names;
+  if (!check.refusal) return names;
+  for (const LeaseStatus& lease : check.leases) {
+    if (lease.is_up && lease.state == LeaseState::kGranted) names.insert(lease.node);
+  }
+  return names;
+}
+
 Result<Report> run_extend(AdminClient& client, const Arguments& arguments) {
   const Result<NodeSelector> selector = get_selector(client, arguments, was_leased_with_node);
   DODECA_RETURN_IF_ERROR(selector);
-  const auto response =
-      client.call_leader(ExtendMaintenanceRequest{*selector, arguments.get_duration("duration")});
+  const Duration duration = arguments.get_duration("duration");
+  const auto check = client.call_leader(CheckMaintenanceRequest{*selector, duration});
+  DODECA_RETURN_IF_ERROR(check);
+  const std::set<std::string> refused_nodes = find_unsafe_running_nodes(*check);
+  ExtendMaintenanceRequest request{{.nodes = check->nodes}, duration};
+  std::erase_if(request.selector.nodes,
+                [&](const std::string& name) { return refused_nodes.contains(name); });
+  const Result<LeaseListResponse> response = request.selector.nodes.empty()
+                                                 ? LeaseListResponse{check->epoch}
+                                                 : client.call_leader(request);
   DODECA_RETURN_IF_ERROR(response);
   Report report = make_lease_list_report(*response);
   report.add_line("Extended {}.", format_count(response->leases.size(), "lease"));
-  // An extension is never refused, because it also keeps stopped nodes from being rebuilt.
-  const Result<MaintenanceResponse> check =
-      client.call_leader(CheckMaintenanceRequest{*selector, arguments.get_duration("duration")});
-  DODECA_RETURN_IF_ERROR(check);
   report.json["safe"] = !check->refusal;
-  if (check->refusal) {
+  if (!refused_nodes.empty()) {
+    // The text of a refusal would say that nothing was changed.
+    const std::string text = report.text;
+    add_refusal(report, *check->refusal, check->epoch);
+    report.text = text;
+    report.add_line("Refused ({}) for the nodes that still run: {}. {}", check->refusal->code,
+                    format_names({refused_nodes.begin(), refused_nodes.end()}),
+                    check->refusal->message);
+    report.add_line("Do not stop them. For the blocking nodes, run: dodeca maintenance check {}",
+                    format_selector(*selector));
+  } else if (check->refusal) {
     report.add_line("Warning: stop no further process under this lease. {}",
                     check->refusal->message);
   }

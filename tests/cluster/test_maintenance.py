@@ -87,6 +87,19 @@ def test_failures_and_leases_are_counted_together(cluster: ObservedCluster) -> N
     cluster.request_lease("r07n01")
 
 
+def test_unsafe_extension_is_refused_for_running_nodes(cluster: ObservedCluster) -> None:
+    cluster.request_lease("r07", "r08")
+    cluster.control_processes("kill", "r07n01", "r09n01")
+    cluster.wait_until_down("r07n01", "r09n01")
+    arguments = ("maintenance", "extend", "--rack=r07", "--duration=5h", "--json")
+    refusal = parse_refusal(cluster.run_command(*arguments, "--rack=r08", check=False))
+    assert refusal["code"] == "TOO_FEW_PIECES" and "r09n01" in get_blocker_names(refusal)
+    leases = json.loads(cluster.run_command("maintenance", "list", "--json").stdout)["leases"]
+    extended_nodes = [lease["node"] for lease in leases if lease["duration_seconds"] == 5 * 3600]
+    assert extended_nodes == ["r07n01"]
+    cluster.run_command(*arguments)
+
+
 def test_waiting_request_is_granted_after_a_release(cluster: ObservedCluster) -> None:
     cluster.request_lease("r07", "r08")
     arguments = ("maintenance", "request", "--rack=r09", "--duration=1h", "--wait")
