@@ -7,7 +7,10 @@
 **Cause.** A roll [leases no node that is down](bug-M26-leases-omit-returning-nodes.md), and the timers considered only a node's own lease.
 
 **Fix.** If a node without a lease is marked down on a leased machine, it is marked out no sooner than `lease_grace_period` after that lease ends. A node that has been down since before the grant keeps its deadline,
-so a roll still does not postpone the rebuild of each dead disk. The urgent rebuild of groups below 10 pieces is not postponed, because the node had no barrier.
+so a roll still does not postpone the rebuild of each dead disk.
+
+The urgent rebuild of groups below 10 pieces was at first not postponed, because the node had no barrier. But two other failures then rebuilt its intact disk after 5 minutes, which `ReturnedNodeIsNotRebuiltUrgently` shows.
+That rebuild restores no stripe that the rebuilds of the failed nodes do not, and each lease was admitted without this node. So both deadlines now wait.
 
 **Rejected by reading.** Letting the roll lease the node after its return. That request can be refused, or come after the reboot, and a killed roll sends none.
 

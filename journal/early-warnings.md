@@ -27,7 +27,7 @@ The status names the processes that differ from the median, so that a leader wit
 | Add up its outages in each monitor's monotonic timers | Built first. It started rebuilds early; see below. |
 | Add up its outages in the leader's monotonic timers | Chosen. It needs no new setting: `down_out_timeout` is both the budget and the uptime that clears it. |
 
-A new leader clears the history, which can only delay a rebuild. A node that always restarts within
+A new leader at first cleared the history; it now [keeps what it has observed in time](bug-flapping-forgotten-by-a-new-leader.md). A node that always restarts within
 `heartbeat_timeout` is reported, but never marked out; the packaged units wait 5 s before a restart.
 
 The map checker had to change with the rule. At first it counted the deadline from a node's first failure, so it also counted

@@ -21,7 +21,8 @@ Result<Buffer> MonitorStateMachine::apply_command(const Buffer& command) {
   const BatchResult result = apply_batch(state_, *batch, command_observer_);
   DODECA_RETURN_IF_ERROR(check_feature_version(state_.map.header));
   has_unsaved_upgrade_ |= has_version && state_.map.header.feature_version > previous_version;
-  publish_state();
+  publish_state(std::chrono::abs(runtime_.get_wall_time() - batch->time) <=
+                FailureHistory::kMaxTimelyDelay);
   return Buffer(serialize(result));
 }
 
@@ -40,7 +41,7 @@ void MonitorStateMachine::apply_membership(const std::vector<RaftMember>& member
   ++state_.map.epoch;
   if (has_witness_epoch(state_.map)) advance_witness_epoch(state_.map);
   record_monitor_events(std::exchange(state_.map.header.monitors, std::move(monitors)), state_);
-  publish_state();
+  publish_state(/*is_timely=*/false);
 }
 
 Buffer MonitorStateMachine::save_snapshot() {
@@ -63,12 +64,13 @@ Status MonitorStateMachine::load_snapshot(const Buffer& snapshot) {
   Result<MonitorState> state = decode_monitor_state(snapshot);
   DODECA_RETURN_IF_ERROR(state);
   state_ = std::move(*state);
-  publish_state();
+  timers_.clear_failure_histories();
+  publish_state(/*is_timely=*/false);
   return {};
 }
 
-void MonitorStateMachine::publish_state() {
-  timers_.observe_state(state_, runtime_.get_time());
+void MonitorStateMachine::publish_state(bool is_timely) {
+  timers_.observe_state(state_, runtime_.get_time(), is_timely);
   if (state_.map.epoch == map_history_.get_map()->epoch) return;
   role_index_ = build_role_index(state_.map);
   map_history_.publish_map(state_.map, state_.bucket_configurations);

@@ -32,7 +32,7 @@ class MonitorStateMachine final : public RaftStateMachine {
   MapHistory& get_map_history() { return map_history_; }
 
  private:
-  void publish_state();
+  void publish_state(bool is_timely);
 
   Runtime& runtime_;
   CommandObserver command_observer_;

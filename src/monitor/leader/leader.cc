@@ -34,7 +34,7 @@ bool Leader::update_leadership() {
   if (has_changed) {
     detector_.clear_heartbeats();
     context_.processes = {};
-    context_.timers.clear_failure_histories();
+    context_.timers.discount_failure_histories();
     client_load_ = ClientLoadTracker(now);
     context_.election_time = now;
     context_.segment_id = context_.runtime.generate_random() | 1;

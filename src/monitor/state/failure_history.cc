@@ -9,14 +9,24 @@ namespace {
 
 // Failures in a shorter succession, such as a mark-down and a restart, count as one.
 constexpr Duration kMinFailureInterval = 1s;
+// Of an interval between two timely changes.
+constexpr Duration kMaxIntervalError = 2 * FailureHistory::kMaxTimelyDelay;
 
 }  // namespace
 
-void FailureHistory::observe_node(const NodeInfo& node, TimePoint now, Duration stable_duration) {
+void FailureHistory::observe_node(const NodeInfo& node, TimePoint now, Duration stable_duration,
+                                  bool is_timely) {
   const bool has_changed = node.is_up != was_up_ || node.start_epoch != start_epoch_;
   const bool has_failed = was_up_ && has_changed;
   const bool is_repaired = node.lease || node.disk_id != disk_id_;
   if (is_repaired || (has_failed && now - change_time_ >= stable_duration)) *this = {};
+  if (failure_count_ == 0) {
+    max_error_ = 0s;
+  } else if (has_failed && now - change_time_ + kMaxIntervalError >= stable_duration) {
+    max_error_.reset();
+  }
+  if (!is_timely && (has_changed || (outage_start_time_ && has_caught_up(node))))
+    max_error_.reset();
   if (has_failed && !is_repaired) {
     end_outage(now);
     outage_start_time_ = now;
@@ -35,6 +45,12 @@ void FailureHistory::observe_node(const NodeInfo& node, TimePoint now, Duration 
   disk_id_ = node.disk_id;
 }
 
+void FailureHistory::discount_delays() {
+  if (!max_error_) return clear_failures();
+  earlier_downtime_ -= std::min(earlier_downtime_, std::exchange(*max_error_, 0s));
+  change_time_ -= kMaxIntervalError;
+}
+
 void FailureHistory::clear_failures() {
   failure_count_ = 0;
   outage_start_time_.reset();
@@ -42,7 +58,9 @@ void FailureHistory::clear_failures() {
 }
 
 void FailureHistory::end_outage(TimePoint now) {
-  earlier_downtime_ += now - std::exchange(outage_start_time_, std::nullopt).value_or(now);
+  if (!outage_start_time_) return;
+  earlier_downtime_ += now - *std::exchange(outage_start_time_, std::nullopt);
+  if (max_error_) *max_error_ += kMaxIntervalError;
 }
 
 }  // namespace dodeca

@@ -9,9 +9,15 @@ namespace dodeca {
 class FailureHistory {
  public:
   static constexpr int kMinFlappingCount = 3;
+  static constexpr Duration kMaxTimelyDelay = 1s;
 
-  // Call after each change of the map.
-  void observe_node(const NodeInfo& node, TimePoint now, Duration stable_duration);
+  // Call after each change of the map. `is_timely` says that the change was proposed within
+  // kMaxTimelyDelay of now, by the wall clocks of its leader and of this monitor.
+  void observe_node(const NodeInfo& node, TimePoint now, Duration stable_duration, bool is_timely);
+  // A follower or a replay of the log applies a change late, which lengthens an outage or shortens
+  // an uptime, and would start a rebuild early. Subtracts the bound of that error, or clears the
+  // history if there is none. So a wrong wall clock only clears it.
+  void discount_delays();
   void clear_failures();
 
   // False once the node has been up, or down, for `stable_duration`.
@@ -40,6 +46,8 @@ class FailureHistory {
   TimePoint failure_time_;          // Of the last one that was counted.
   std::optional<TimePoint> outage_start_time_;
   Duration earlier_downtime_{};
+  // The bound of the error of earlier_downtime_. Empty if the delays may have had any effect.
+  std::optional<Duration> max_error_ = 0s;
 };
 
 }  // namespace dodeca

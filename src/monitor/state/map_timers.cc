@@ -18,7 +18,7 @@ struct RackCounts {
 
 }  // namespace
 
-void MapTimers::observe_state(const MonitorState& state, TimePoint now) {
+void MapTimers::observe_state(const MonitorState& state, TimePoint now, bool is_timely) {
   const ClusterMap& map = state.map;
   settings_ = parse_settings(map.header);
   nodes_.resize(map.nodes.size());
@@ -36,7 +36,7 @@ void MapTimers::observe_state(const MonitorState& state, TimePoint now) {
     timers.liveness.observe_value(liveness, now);
     timers.lease.observe_value(node.lease ? node.lease->epoch : 0, now);
     timers.lease_end.observe_value(state.get_record(id).lease_end_epoch, now);
-    timers.failures.observe_node(node, now, settings_.down_out_timeout);
+    timers.failures.observe_node(node, now, settings_.down_out_timeout, is_timely);
   }
   barrier_.observe_value(map.barrier ? map.barrier->epoch : 0, now);
   write_horizon_.observe_value(map.header.next_write_horizon, now);
@@ -158,17 +158,16 @@ NodeDeadlines MapTimers::get_deadlines(const MonitorState& state, NodeId id) con
         get_min_deadline(std::min(settings_.down_out_timeout, settings_.urgent_down_out_timeout));
     return deadlines;
   }
+  const TimePoint machine_grace_end =
+      timers.machine_lease_end_time ? *timers.machine_lease_end_time + settings_.lease_grace_period
+                                    : down_time;
   const auto get_deadline = [&](Duration timeout) {
     const Duration remaining_duration =
         node.lease ? 0s : std::max<Duration>(timeout - timers.failures.get_earlier_downtime(), 0s);
-    return std::max({down_time + remaining_duration, get_min_deadline(timeout),
+    return std::max({down_time + remaining_duration, get_min_deadline(timeout), machine_grace_end,
                      get_rack_deadline(node.rack, down_time, timeout)});
   };
   deadlines.mark_out = get_deadline(settings_.down_out_timeout);
-  if (timers.machine_lease_end_time) {
-    deadlines.mark_out = std::max(*deadlines.mark_out,
-                                  *timers.machine_lease_end_time + settings_.lease_grace_period);
-  }
   if (!node.lease) deadlines.urgent_rebuild = get_deadline(settings_.urgent_down_out_timeout);
   return deadlines;
 }

@@ -22,10 +22,13 @@ struct NodeDeadlines {
 // applies a change after its commit and again after a restart, which can only lengthen a timer.
 class MapTimers {
  public:
-  // Call after each change of `state`.
-  void observe_state(const MonitorState& state, TimePoint now);
-  // Call when this monitor becomes the leader. A follower or a replay of the log can apply a change
-  // late, which lengthens an outage or shortens an uptime, and would start a rebuild early.
+  // Call after each change of `state`. For `is_timely`, see FailureHistory::observe_node.
+  void observe_state(const MonitorState& state, TimePoint now, bool is_timely = false);
+  // Call when this monitor becomes the leader.
+  void discount_failure_histories() {
+    for (NodeTimers& timers : nodes_) timers.failures.discount_delays();
+  }
+  // Call when this monitor has skipped changes, which may have ended a history.
   void clear_failure_histories() {
     for (NodeTimers& timers : nodes_) timers.failures.clear_failures();
   }

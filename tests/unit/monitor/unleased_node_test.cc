@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "map/admission.h"
 #include "monitor/status/cluster_overview.h"
 #include "unit/monitor/monitor_fixture.h"
 
@@ -127,6 +128,29 @@ TEST_F(LeasedMachineTest, ReleaseStartsTheGracePeriodOfAReturnedNode) {
   simulator_.run_for(15s);
   call_leader(ReleaseMaintenanceRequest{selector_});
   expect_out_at(simulator_.get_time() + 5s);
+}
+
+TEST_F(LeasedMachineTest, ReturnedNodeIsNotRebuiltUrgently) {
+  set_setting("urgent_down_out_timeout", "3s");
+  request_lease();
+  stop_machine_after_return();
+  const std::uint32_t slot_count = count_slots("r5n1");
+  const auto& slots = std::ranges::find_if(get_map().groups, [&](const PlacementGroup& group) {
+                        return has_role(group, nodes_.at("r5n1").id);
+                      })->slots;
+  std::vector<std::string> failed_nodes;
+  for (const SlotAssignment& slot : slots) {
+    const NodeInfo& owner = get_map().get_node(slot.owner);
+    if (owner.rack == "r8" || owner.rack == "r9") failed_nodes.push_back(owner.name);
+  }
+  const auto count_failed_slots = [&] {
+    return count_slots(failed_nodes.at(0)) + count_slots(failed_nodes.at(1));
+  };
+  const std::uint32_t failed_slot_count = count_failed_slots();
+  stop_nodes(failed_nodes);
+  simulator_.run_for(8s);
+  EXPECT_LT(count_failed_slots(), failed_slot_count);
+  EXPECT_EQ(count_slots("r5n1"), slot_count);
 }
 
 TEST_F(LeasedMachineTest, NodeThatStaysDownKeepsItsDeadline) {

@@ -54,6 +54,22 @@ TEST_F(EarlyWarningTest, OutagesOfAFlappingNodeAddUpToItsRebuild) {
   EXPECT_FALSE(restart_node(55s, 5s)) << "it was stable for down_out_timeout";
 }
 
+TEST_F(EarlyWarningTest, OutagesOfAFlappingNodeAddUpAcrossLeaders) {
+  const auto replace_leader = [&] {
+    Machine& leader = cluster_.get_leader();
+    cluster_.set_paused(leader, true);
+    run_for(5s);
+    cluster_.set_paused(leader, false);
+    run_for(5s);
+  };
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_FALSE(restart_node(20s, 20s));
+    replace_leader();
+  }
+  EXPECT_THAT(get_health_message("NODE_FLAPPING"), EndsWith(": " + node_.name));
+  EXPECT_TRUE(restart_node(30s, 5s));
+}
+
 TEST_F(EarlyWarningTest, FailureThatTheMonitorsReplayDoesNotCountAsRecent) {
   EXPECT_FALSE(restart_node(20s, 2min));
   for (Machine* monitor : cluster_.get_monitors()) {
