@@ -15,4 +15,21 @@ source could not be released without an answer.
 
 **Tests.** `LargeSlotTest` and the two `MoveProgressTest.StatusNames...` cases failed before.
 
-**Cost.** Two appended heartbeat fields. A destination that fills after the plan is reported, and not replaced automatically.
+**Cost.** Two appended heartbeat fields.
+
+## A destination that fails after the plan
+
+It was only reported. The drain, and so a disk swap, waited for good if the destination had filled or was cut off from the source, and for `down_out_timeout` if it was dead ([M31](bug-M31-swap-with-a-dead-destination.md)).
+From feature version 5, `MoveRedirector` gives such a slot another destination after `urgent_down_out_timeout`.
+
+| Decision | Reason |
+|---|---|
+| A command for one slot, instead of a new plan | A new plan can discard other copies, and would restart a rebalance that an operator cancels at that moment |
+| Only in the rack of the failed destination | The plan's spread over the racks stays as it is, whatever the order of the moves |
+| Only for drains | They empty a disk that may be failing. In other moves, another destination would spoil the balance that they are for |
+| A failed destination is not chosen again | The fault may be the source's, and each change discards a partial copy |
+| The deadline of a dead one is that of its urgent rebuild | It already allows for leases and for the outage of a rack |
+
+**Tests.** `StalledDrainTest`: the cases for a full, a cut-off and a dead destination failed before.
+
+**Cost and limit.** A destination that is down for 5 minutes without a lease loses its partial copy. If its rack has no other node with room, the drain still waits and `MOVE_STALLED` names the cause.

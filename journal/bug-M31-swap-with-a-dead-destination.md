@@ -10,7 +10,7 @@
 
 **Test.** `test_swap_plans_again_if_a_destination_goes_out` failed before the fix.
 
-**Cost and limit.** One more fetch of the map. The copy still waits until the dead node is out or declared lost.
+**Cost and limit.** One more fetch of the map. Unless the leader [replaces the dead node](bug-H12-stalled-drain.md#a-destination-that-fails-after-the-plan), the copy waits until that is out or declared lost.
 
 **A destination that returned.** An independent model-run test of this fix started the destination again before the other copies ended. It was in in both maps that the command compared, so the swap
 failed as before. A node that was marked up meanwhile now counts too. `test_swap_plans_again_if_a_destination_returns_from_out` failed before.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "map/availability.h"
+#include "map/barrier_owners.h"
 #include "map/id_ranges.h"
 #include "map/machines.h"
 #include "monitor/leader/monitor_reservation.h"
@@ -123,12 +124,7 @@ std::optional<BarrierOutcome> decide_outcome(const LeaderContext& context,
 }  // namespace
 
 NodeSet find_incomplete_barrier_owners(const ClusterMap& map, const FailureDetector& detector) {
-  std::vector<bool> is_barrier_owner(map.nodes.size());
-  for (const ShardId shard : get_shard_ids(map)) {
-    if (get_barrier_slots(map, shard.group).contains(shard.slot)) {
-      is_barrier_owner[to_integer(map.get_slot(shard).owner)] = true;
-    }
-  }
+  const std::vector<bool> is_barrier_owner = find_barrier_owners(map);
   NodeSet nodes;
   for (const NodeId id : get_node_ids(map)) {
     const HeartbeatRequest* heartbeat = detector.find_recent_heartbeat(id);

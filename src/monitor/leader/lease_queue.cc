@@ -242,6 +242,13 @@ Task<Status> LeaseQueue::begin_leases(QueueEntry& entry) {
                               request.reason, context_.get_down_monitors()};
   command.is_process_only = entry.selection.is_process_only;
   command.holder = get_lease_holder(request.origin.actor);
+  // They are unconfirmed, so the request is safe without them.
+  for (const NodeId id : get_node_ids(context_.map)) {
+    if (context_.map.header.feature_version >= kFeatureVersion5 &&
+        context_.map.get_node(id).is_up && detector_.find_recent_heartbeat(id) == nullptr) {
+      command.silent_nodes.insert(id);
+    }
+  }
   const Result<Epoch> epoch = co_await context_.commit_command(std::move(command), request.origin);
   if (!epoch && epoch.error().code != ErrorCode::kUnsafe) co_return Failure(epoch.error());
   if (epoch) entry.state.record_new_leases();

@@ -186,6 +186,7 @@ void MoveScheduler::append_commands(const NodeSet& held_nodes, std::vector<Comma
       commands.emplace_back(command::SwitchBack{{shard, map.get_slot(shard).ownership_epoch}});
     }
   }
+  redirector_.append_commands([this] { return get_planner_limits(); }, commands);
   const SwitchLimits limits{held_nodes, detector_.get_reachability()};
   CommandBatch batch;
   for (const NodeId id : get_node_ids(map)) {

@@ -3,6 +3,7 @@
 #include "common/rate_meter.h"
 #include "monitor/leader/client_load.h"
 #include "monitor/leader/failure_detector.h"
+#include "monitor/leader/move_redirector.h"
 
 namespace dodeca {
 
@@ -31,8 +32,8 @@ class MoveScheduler {
   bool is_planning() const { return planning_token_.use_count() > 1; }
   PlannerLimits get_planner_limits() const;
 
-  // Appends the releases, switches and switches back that are due, also those of rebuilds. No new
-  // switch starts in a group that involves one of `held_nodes`.
+  // Appends the redirections, releases, switches and switches back that are due, also those of
+  // rebuilds. No new switch starts in a group that involves one of `held_nodes`.
   void append_commands(const NodeSet& held_nodes, std::vector<Command>& commands);
   // Returns the share of `node` in the throttle, or nothing if that is unlimited. While
   // clients' latency is high, an unlimited throttle counts as the default one.
@@ -66,6 +67,7 @@ class MoveScheduler {
   LeaderContext& context_;
   const FailureDetector& detector_;
   const ClientLoadTracker& client_load_;
+  MoveRedirector redirector_{context_, detector_};
   RateMeter move_rate_{5s};
   // Each running plan_moves holds a copy, which also its cancellation releases.
   std::shared_ptr<int> planning_token_ = std::make_shared<int>();

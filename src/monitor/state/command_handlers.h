@@ -57,6 +57,7 @@ Status execute_command(CommandContext context, const command::PlanMoves& command
 Status execute_command(CommandContext context, const command::SetRebalanceState& command);
 Status execute_command(CommandContext context, const command::SetThrottle& command);
 Status execute_command(CommandContext context, const command::SwitchSlot& command);
+Status execute_command(CommandContext context, const command::RedirectMove& command);
 Status execute_command(CommandContext context, const command::SwitchBack& command);
 Status execute_command(CommandContext context, const command::RebuildSlot& command);
 Status execute_command(CommandContext context, const command::ReleaseSlot& command);

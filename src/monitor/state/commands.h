@@ -65,6 +65,9 @@ struct BeginLease {
   // See Lease.
   bool is_process_only = false;
   std::string holder;
+  // From kFeatureVersion5: up in the map, but without a recent heartbeat. They become barrier
+  // owners only of the groups that have too few others.
+  NodeSet silent_nodes;
 };
 enum class BarrierOutcome : std::uint8_t {
   kGrant,  // Every barrier owner has reported completion.
@@ -107,6 +110,12 @@ struct SetThrottle {
 struct SwitchSlot {
   NodeProcess destination;
   ShardOwnership ownership;
+};
+// From kFeatureVersion5.
+struct RedirectMove {
+  ShardId shard;
+  NodeId previous_destination{};
+  NodeId destination{};  // In the same rack.
 };
 struct SwitchBack {
   ShardOwnership ownership;
@@ -235,7 +244,7 @@ using Command =
                  command::RaiseFeatureVersion, command::RenameRack, command::AcceptLoss,
                  command::AdvanceEarlyHorizon, command::SetReservedMonitor,
                  command::SetBucketConfiguration, command::SetBucketVersioning,
-                 command::ChangeIdentity, command::RecordRestore>;
+                 command::ChangeIdentity, command::RecordRestore, command::RedirectMove>;
 
 // One log entry. Its commands succeed or fail independently, and produce at most one epoch.
 struct CommandBatch {

@@ -40,6 +40,21 @@ void withdraw_pending_leases(ClusterMap& map) {
   set_barrier(map, std::nullopt);
 }
 
+// A barrier with a failed owner would last until that one is marked down, and then be repeated.
+void omit_barrier_owners(const ClusterMap& map, const NodeSet& nodes,
+                         MaintenanceDecision& decision) {
+  if (nodes.empty() || map.header.feature_version < kFeatureVersion5) return;
+  for (const GroupId group : get_group_ids(map)) {
+    SlotSet& slots = decision.slots_by_group[to_integer(group)];
+    SlotSet remaining_slots = slots;
+    for (SlotIndex slot = 0; slot < kSlotCount; ++slot) {
+      if (nodes.contains(map.get_slot({group, slot}).owner)) remaining_slots.erase(slot);
+    }
+    if ((remaining_slots - get_full_slots(map, group)).size() >= kWriteQuorum)
+      slots = remaining_slots;
+  }
+}
+
 void begin_barrier(CommandContext context, MaintenanceDecision decision) {
   if (decision.affected_group_count == 0) {
     grant_pending_leases(context);
@@ -123,7 +138,7 @@ Status execute_command(CommandContext context, const command::BeginLease& comman
     return make_error(ErrorCode::kUnsafe, "the lease request of barrier_epoch={} is pending",
                       map.barrier->epoch);
   }
-  const MaintenanceDecision decision =
+  MaintenanceDecision decision =
       evaluate_maintenance(map, select_unleased_nodes(map, command.nodes));
   DODECA_RETURN_IF_ERROR(check_decision(decision));
   const HostSet hosts = command.is_process_only ? HostSet() : get_hosts(map, command.nodes);
@@ -151,7 +166,8 @@ Status execute_command(CommandContext context, const command::BeginLease& comman
       if (lease != *node.lease) set_lease(map, id, std::move(lease));
     }
   }
-  begin_barrier(context, decision);
+  omit_barrier_owners(map, command.silent_nodes, decision);
+  begin_barrier(context, std::move(decision));
   return {};
 }
 

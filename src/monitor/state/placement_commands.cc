@@ -31,9 +31,9 @@ Status validate_owners(const ClusterMap& map, const std::array<NodeId, kSlotCoun
   return {};
 }
 
-bool can_become_destination(const ClusterMap& map, ShardId shard, NodeId node) {
+bool can_become_destination(const ClusterMap& map, GroupId group, NodeId node) {
   return contains_node(map, node) && map.get_node(node).membership == NodeMembership::kIn &&
-         map.get_slot(shard).destination == kNoNode && !has_role(map.get_group(shard.group), node);
+         !has_role(map.get_group(group), node);
 }
 
 void cancel_moves(MonitorState& state) {
@@ -168,7 +168,8 @@ Status execute_command(CommandContext context, const command::PlanMoves& command
   cancel_moves(context.state);
   for (const auto& [shard, source, destination] : command.moves) {
     if (map.contains_shard(shard) && map.get_slot(shard).owner == source &&
-        can_become_destination(map, shard, destination)) {
+        map.get_slot(shard).destination == kNoNode &&
+        can_become_destination(map, shard.group, destination)) {
       map.get_slot(shard).destination = destination;
       ++progress.total_move_count;
     }
@@ -203,6 +204,20 @@ Status execute_command(CommandContext context, const command::SwitchSlot& comman
     return make_shard_error("switch", shard);
   }
   switch_slot(map, shard, command.destination.node, map.get_slot(shard).owner, false);
+  return {};
+}
+
+Status execute_command(CommandContext context, const command::RedirectMove& command) {
+  ClusterMap& map = context.map;
+  const ShardId shard = command.shard;
+  DODECA_RETURN_IF_ERROR(check_node(map, command.previous_destination));
+  if (!map.contains_shard(shard) ||
+      map.get_slot(shard).destination != command.previous_destination ||
+      !can_become_destination(map, shard.group, command.destination) ||
+      map.get_node(command.destination).rack != map.get_node(command.previous_destination).rack) {
+    return make_shard_error("redirect", shard);
+  }
+  map.get_slot(shard).destination = command.destination;
   return {};
 }
 

@@ -1,5 +1,6 @@
 #include "node/reconciliation/digest_exchange.h"
 
+#include "map/barrier_owners.h"
 #include "map/id_ranges.h"
 #include "node/reconciliation/staggering.h"
 
@@ -16,15 +17,26 @@ constexpr Duration kRoundRetention = 2s;
 constexpr std::size_t kMaxRoundCount = 16;
 constexpr std::size_t kMaxEntriesPerGroup = 2 * kSlotCount;
 
-// A leased node may be stopped at any time.
-bool is_in_service(const NodeInfo& node) { return node.is_up && !node.lease; }
+// Returns the result by node id. A leased node may be stopped at any time, and a node that a
+// barrier omits may have failed.
+std::vector<bool> find_nodes_in_service(const ClusterMap& map, ExchangeRound round) {
+  const bool is_limited_to_barrier = round.kind == ExchangeKind::kBarrier && map.barrier &&
+                                     map.header.feature_version >= kFeatureVersion5;
+  std::vector<bool> is_in_service =
+      is_limited_to_barrier ? find_barrier_owners(map) : std::vector<bool>(map.nodes.size(), true);
+  for (std::size_t index = 0; index < map.nodes.size(); ++index) {
+    if (!map.nodes[index].is_up || map.nodes[index].lease) is_in_service[index] = false;
+  }
+  return is_in_service;
+}
 
 // Nodes whose maps differ slightly still choose the same collector in most rounds.
 std::optional<Address> find_collector(const ClusterMap& map, ExchangeRound round) {
   const std::size_t first_index = mix_bits(round.number) % map.nodes.size();
+  const std::vector<bool> is_in_service = find_nodes_in_service(map, round);
   for (std::size_t offset = 0; offset < map.nodes.size(); ++offset) {
-    const NodeInfo& node = map.nodes[(first_index + offset) % map.nodes.size()];
-    if (is_in_service(node)) return node.address;
+    const std::size_t index = (first_index + offset) % map.nodes.size();
+    if (is_in_service[index]) return map.nodes[index].address;
   }
   return std::nullopt;
 }
@@ -108,9 +120,10 @@ Result<std::shared_ptr<DigestCollector::Round>> DigestCollector::open_round(Exch
   const auto round = std::make_shared<Round>();
   round->reply_time = now + get_start_delay(runtime_, id) + kCollectionWindow;
   round->entries_by_group.resize(map->groups.size());
+  const std::vector<bool> is_in_service = find_nodes_in_service(*map, id);
   for (const NodeId node : get_node_ids(*map)) {
-    const NodeInfo& info = map->get_node(node);
-    if (id.kind == ExchangeKind::kBarrier ? is_in_service(info) : info.is_up) {
+    if (id.kind == ExchangeKind::kBarrier ? is_in_service[to_integer(node)]
+                                          : map->get_node(node).is_up) {
       round->awaited_nodes.insert(node);
     }
   }
