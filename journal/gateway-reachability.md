@@ -57,11 +57,11 @@ A request waits for the probe beside the write probe, and `maintenance check` no
 
 An election takes up to 1.2 s, so with the 3 s a request can need over 4 s. The command kept a quarter of its timeout, at most 2 s, for the reply, and `--timeout 5s` was then usually refused.
 It now keeps a twentieth, between 250 ms and 2 s, and never more than a quarter. A refusal that takes longer than that to arrive is reported as an unknown outcome.
-`LeaseDuringElectionTest` covers it. A node failure in the same seconds remains open as [M38](bug-M38-short-lease-timeout-during-an-election.md).
+`LeaseDuringElectionTest` covers it. A node failure in the same seconds was [M38](bug-M38-short-lease-timeout-during-an-election.md).
 
 ## Not covered
 
-A gateway that cannot reach the leader, even through another monitor, is unknown to it. It cannot write anyway. A firewall that admits open connections and refuses new ones is noticed only when the relay's connection ends.
+A gateway that cannot reach the leader, even through another monitor, is unknown to it. It cannot write anyway.
 
 ## Tests
 

@@ -20,6 +20,11 @@ constexpr Duration kMinConnectionSilence = 2s;
 // A call that times out can end the connection to a paused node, and with it the clients' calls.
 constexpr Duration kPingTimeout = 30s;
 constexpr Duration kProbePollInterval = 20ms;
+// Includes the first retransmission of a SYN.
+constexpr Duration kConnectTimeout = 1250ms;
+constexpr Duration kConnectRetryDelay = 250ms;
+// Bounds the connections that repeated lease checks open.
+constexpr Duration kMinConnectInterval = 10s;
 constexpr Duration kReportTimeout = 1s;
 // Outlasts an election. Without a leader, nothing shows that another gateway would do better.
 constexpr Duration kExclusionDuration = 10s;
@@ -58,7 +63,7 @@ BlockedGroupCounts NodeWatcher::count_blocked_groups(bool includes_untested_node
   std::vector<bool> is_reachable(std::max(map->nodes.size(), nodes_.size()),
                                  includes_untested_nodes);
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
-    is_reachable[index] = !nodes_[index].is_unreachable &&
+    is_reachable[index] = !nodes_[index].is_unreachable && !nodes_[index].refuses_connections() &&
                           (includes_untested_nodes || nodes_[index].answered_ping_time);
   }
   BlockedGroupCounts counts;
@@ -184,13 +189,41 @@ Task<> NodeWatcher::probe_nodes(std::uint64_t probe_id) {
   probe_id_ = probe_id;
   probe_start_time_ = runtime_.get_time();
   ping_all_nodes();
+  for (const NodeId id : update_nodes()) {
+    NodeState& state = nodes_[to_integer(id)];
+    if (probe_start_time_ >= state.next_connect_time &&
+        !std::exchange(state.awaits_connection, true))
+      tasks_.spawn(probe_connections(id));
+  }
   const auto is_awaited = [this](NodeId id) {
     const NodeState& state = nodes_[to_integer(id)];
-    return state.awaits_reply_since(probe_start_time_) && state.silence < kLateReplyDelay;
+    return (state.awaits_reply_since(probe_start_time_) && state.silence < kLateReplyDelay) ||
+           (state.awaits_connection && !state.is_late && state.connect_failure_duration == 0s &&
+            runtime_.get_time() < probe_start_time_ + kLateReplyDelay);
   };
   do {
     co_await runtime_.sleep_for(kProbePollInterval);
   } while (std::ranges::any_of(update_nodes(), is_awaited));
+}
+
+Task<> NodeWatcher::probe_connections(NodeId node) {
+  const auto get_state = [this, node]() -> NodeState& { return nodes_[to_integer(node)]; };
+  const Address address = get_state().address;
+  while (!get_state().is_unreachable) {
+    const TimePoint start_time = runtime_.get_time();
+    const Status status =
+        co_await connection_.get_rpc_client().probe_new_connection(address, kConnectTimeout);
+    if (!status) co_await runtime_.sleep_for(kConnectRetryDelay);
+    if (get_state().address != address) co_return;
+    if (status) {
+      get_state().next_connect_time = start_time + kMinConnectInterval;
+      break;
+    }
+    get_state().connect_failure_duration +=
+        std::min(runtime_.get_time() - start_time, kConnectTimeout + kConnectRetryDelay);
+  }
+  get_state().awaits_connection = false;
+  get_state().connect_failure_duration = {};
 }
 
 ReportReachabilityRequest NodeWatcher::make_report() {
@@ -200,10 +233,14 @@ ReportReachabilityRequest NodeWatcher::make_report() {
                                    .is_excluded = is_excluded()};
   for (const NodeId id : update_nodes()) {
     const NodeState& state = nodes_[to_integer(id)];
-    if (state.awaits_reply_since(probe_start_time_) || state.silence >= kNodeSilenceTimeout) {
+    if (state.awaits_reply_since(probe_start_time_) || state.silence >= kNodeSilenceTimeout ||
+        state.awaits_connection) {
       report.unconfirmed_nodes.push_back(id);
     }
-    if (state.is_unreachable) report.silence_by_unreachable_node[id] = state.silence;
+    if (state.is_unreachable || state.refuses_connections()) {
+      report.silence_by_unreachable_node[id] =
+          std::max(state.silence, state.connect_failure_duration);
+    }
   }
   report.blocked_groups = count_blocked_groups(/*includes_untested_nodes=*/true);
   return report;

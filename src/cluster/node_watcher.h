@@ -10,6 +10,7 @@ namespace dodeca {
 //
 // It pings the nodes in rotation at a bounded rate, and any node that leaves other calls
 // unanswered. It pings all of them when one reply is late, and when the leader asks for a probe.
+// A probe also opens a connection to each node, because a firewall can admit only the open ones.
 class NodeWatcher {
  public:
   // Starts in the background. The event loop must not run between the destructions of the watcher
@@ -28,6 +29,7 @@ class NodeWatcher {
     bool awaits_reply_since(TimePoint time) const {
       return unanswered_ping_time && answered_ping_time < time;
     }
+    bool refuses_connections() const { return connect_failure_duration >= kNodeSilenceTimeout; }
 
     Address address;
     int pending_count = 0;
@@ -37,12 +39,17 @@ class NodeWatcher {
     Duration silence{};  // Of that wait, without the pauses of this process.
     bool is_late = false;
     bool is_unreachable = false;
+    bool awaits_connection = false;
+    Duration connect_failure_duration{};  // Of that wait, without the pauses of this process.
+    TimePoint next_connect_time = TimePoint::min();
   };
 
   Task<> run_checks();
   Task<> send_reports();
   // Completes when each node has answered a new ping, or is late.
   Task<> probe_nodes(std::uint64_t probe_id);
+  // Completes when `node` has accepted a connection, or is unreachable for the pings too.
+  Task<> probe_connections(NodeId node);
 
   // Returns whether the reply of `node` has just become late.
   bool check_node(NodeId node);

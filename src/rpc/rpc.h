@@ -125,6 +125,8 @@ class RpcClient {
   // if it is responsive. Callers use it to route around a stalled or unreachable peer. A query
   // for an unresponsive peer also probes it, so the result recovers without further calls.
   Duration get_unresponsive_duration(Address address) const;
+  // Opens a TCP connection to `address`, and closes it without a handshake.
+  Task<Status> probe_new_connection(Address address, Duration timeout);
   // Reports the duration of a call whose handler does not wait. See CongestionWindow.
   void record_round_trip(Duration duration);
   // Returns how much longer to wait before silence causes further requests. It is zero while round

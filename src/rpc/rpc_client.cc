@@ -44,6 +44,15 @@ class RpcClient::Implementation {
                     relay_ != nullptr ? relay_->get_unresponsive_duration(address) : 0ns);
   }
 
+  Task<Status> probe_new_connection(Address address, Duration timeout) {
+    Runtime& runtime = context_.runtime;
+    co_await context_.pacer.wait_for_admission(runtime);
+    DODECA_CO_RETURN_IF_ERROR(co_await runtime.get_network().connect(
+        address, context_.source_host, make_stream_options(context_.credentials),
+        runtime.get_time() + timeout + context_.window.get_delay_allowance()));
+    co_return {};
+  }
+
   PollSchedule get_send_schedule(Address address) {
     const PeerConnection* peer = find_peer(address);
     return peer != nullptr ? peer->get_send_schedule() : PollSchedule();
@@ -106,6 +115,10 @@ RpcClient::~RpcClient() = default;
 
 Duration RpcClient::get_unresponsive_duration(Address address) const {
   return implementation_->get_unresponsive_duration(address);
+}
+
+Task<Status> RpcClient::probe_new_connection(Address address, Duration timeout) {
+  return implementation_->probe_new_connection(address, timeout);
 }
 
 void RpcClient::record_round_trip(Duration duration) {

@@ -390,8 +390,15 @@ bool SimulatedNetwork::is_link_blocked(std::uint32_t source_host,
           blocked_links_.contains({source_host, destination_host}));
 }
 
+void SimulatedNetwork::set_connects_blocked(std::uint32_t source_host,
+                                            std::uint32_t destination_host, bool is_blocked) {
+  blocked_connects_.erase({source_host, destination_host});
+  if (is_blocked) blocked_connects_.emplace(source_host, destination_host);
+}
+
 bool SimulatedNetwork::is_reachable(std::uint32_t source_host, const Address& address) const {
-  return !is_link_blocked(source_host, address.host) &&
+  return !blocked_connects_.contains({source_host, address.host}) &&
+         !is_link_blocked(source_host, address.host) &&
          !is_link_blocked(address.host, source_host) &&
          (!unpowered_hosts_.contains(address.host) || listeners_.contains(address));
 }

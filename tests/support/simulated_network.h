@@ -44,6 +44,10 @@ class SimulatedNetwork {
   // link is unblocked. Connection attempts in both directions time out.
   void block_link(std::uint32_t source_host, std::uint32_t destination_host);
   void unblock_link(std::uint32_t source_host, std::uint32_t destination_host);
+  // Makes the connection attempts from `source_host` to `destination_host` time out, like a
+  // stateful firewall. Open connections are not affected.
+  void set_connects_blocked(std::uint32_t source_host, std::uint32_t destination_host,
+                            bool is_blocked);
   // Blocks both directions between the two sets, in addition to the links that are blocked.
   void partition_hosts(const std::vector<std::uint32_t>& first_hosts,
                        const std::vector<std::uint32_t>& second_hosts);
@@ -111,6 +115,7 @@ class SimulatedNetwork {
   std::map<Address, SimulatedListener*> listeners_;
   UnlinkingList<EndpointHook> endpoints_;
   std::set<std::pair<std::uint32_t, std::uint32_t>> blocked_links_;
+  std::set<std::pair<std::uint32_t, std::uint32_t>> blocked_connects_;
   std::set<std::uint32_t> isolated_hosts_;
   std::set<std::uint32_t> unpowered_hosts_;
   std::map<std::uint32_t, Duration> host_delays_;

@@ -4,7 +4,6 @@
 #include "cluster/node_watcher.h"
 #include "map/availability.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -137,6 +136,32 @@ TEST(UnreachableNodeTest, CheckFindsACutThatHasJustBegun) {
   EXPECT_THAT(response.warnings, testing::ElementsAre(HasSubstr("no slack")));
 }
 
+TEST(UnreachableNodeTest, FirewallThatBlocksOnlyNewConnectionsRefusesALease) {
+  GatewayLinkCluster cluster;
+  const auto set_firewall = [&](bool is_active) {
+    cluster.simulator.get_network().set_connects_blocked(
+        cluster.get_gateway(1).address.host, cluster.list_nodes({"r12"})[0]->address.host,
+        is_active);
+  };
+  set_firewall(true);
+  ASSERT_NO_FATAL_FAILURE(expect_refusal_for_r12(cluster.request_racks({"r07", "r08"}), "gw2"));
+  EXPECT_FALSE(cluster.has_had_barrier());
+  EXPECT_THAT(cluster.get_health_check("NODE_UNREACHABLE").message, HasSubstr("r12n1 (from gw2)"));
+  EXPECT_TRUE(cluster.is_ready(1));
+
+  set_firewall(false);
+  cluster.simulator.run_for(3s);
+  EXPECT_FALSE(cluster.request_racks({"r07", "r08"}).refusal);
+}
+
+TEST(UnreachableNodeTest, RepeatedChecksOpenOneConnectionPerGatewayAndNode) {
+  GatewayLinkCluster cluster;
+  const SimulatedNetworkCounters& counters = cluster.simulator.get_network().get_counters();
+  const std::uint64_t connection_count = counters.connection_count;
+  for (int count = 0; count < 8; ++count) EXPECT_FALSE(cluster.check_racks({"r07"}).refusal);
+  EXPECT_LT(counters.connection_count - connection_count, 2 * (2 * kSlotCount));
+}
+
 TEST(UnreachableNodeTest, RepeatedRequestIsRefused) {
   GatewayLinkCluster cluster;
   ASSERT_FALSE(cluster.request_racks({"r07", "r08"}).refusal);
@@ -212,14 +237,9 @@ TEST(LeaseDuringElectionTest, SafeRequestIsGrantedWithin5Seconds) {
 
 // The delay is that of the audit's record. The outcome depends on the node's last heartbeat.
 TEST(LeaseDuringElectionTest, SafeRequestIsGrantedWithin5SecondsDespiteANodeFailure) {
-  int refusal_count = 0;
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
-    const std::string code = request_during_election(seed, 1670ms);
-    EXPECT_THAT(code, testing::AnyOf("", "BARRIER_TIMEOUT")) << "seed=" << seed;
-    refusal_count += !code.empty();
+    EXPECT_EQ(request_during_election(seed, 1670ms), "") << "seed=" << seed;
   }
-  RecordProperty("refusal_count", refusal_count);
-  EXPECT_KNOWN_BUG("M38", refusal_count == 0);
 }
 
 TEST(UnreachableNodeTest, CutDuringTheBarrierWithdrawsTheLease) {
