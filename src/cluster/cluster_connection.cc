@@ -47,7 +47,7 @@ Task<Status> ClusterConnection::refresh_map(TimePoint deadline) {
 
 Task<Status> ClusterConnection::fetch_recent_map(TimePoint deadline) {
   const std::optional<TimePoint> confirmed_time = majority_probe_.get_confirmed_time();
-  if (!confirmed_time || runtime_.get_time() - *confirmed_time >= 1s) {
+  if (!confirmed_time || runtime_.get_time() - *confirmed_time >= kMaxRecentMapAge) {
     DODECA_CO_RETURN_IF_ERROR(co_await probe_majority(deadline));
   }
   if (get_map()->epoch >= majority_probe_.get_highest_epoch()) co_return Status{};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <functional>
 
@@ -26,6 +27,8 @@ class DelayMeter {
 
   void record_round_trip(Duration duration) { round_trips_.add_sample(duration); }
   MemberDelays get_delays() const;
+  // The highest of the three samples, which shows pauses before any median does.
+  Duration get_max_pause_per_second() const { return pause_series_.get_max(); }
 
  private:
   class Series {
@@ -34,6 +37,7 @@ class DelayMeter {
     // Adds the mean of what `totals` has gained since the last call, if anything.
     void add_increase(const LatencyHistogram& totals, TimePoint now);
     Duration get_median(TimePoint now) const;
+    Duration get_max() const { return std::ranges::max(samples_); }
 
    private:
     std::array<Duration, 3> samples_{};

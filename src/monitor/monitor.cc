@@ -173,7 +173,8 @@ class MonitorServer {
       return leader_.handle_traffic_report(request);
     });
     server_.register_handler<ReportHealthRequest>(scope_, [this](ReportHealthRequest request) {
-      return leader_.handle_health_report(std::move(request), delay_meter_.get_delays());
+      return leader_.handle_health_report(std::move(request),
+                                          delay_meter_.get_max_pause_per_second());
     });
     server_.register_handler<ReportReachabilityRequest>(
         scope_, std::bind_front(&Leader::handle_reachability_report, &leader_));

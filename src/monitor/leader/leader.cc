@@ -166,10 +166,10 @@ Task<Result<ReportTrafficRequest::Response>> Leader::handle_traffic_report(
 }
 
 Task<Result<ReportHealthRequest::Response>> Leader::handle_health_report(
-    ReportHealthRequest request, MemberDelays own_delays) {
+    ReportHealthRequest request, Duration pause_per_second) {
   if (!update_leadership()) co_return Failure(context_.check_leadership().error());
   const std::string process = request.process;
-  if (process.starts_with("node ") && !can_judge_round_trips(context_, own_delays))
+  if (process.starts_with("node ") && !can_judge_round_trips(context_, pause_per_second))
     request.delays.round_trip = {};
   context_.processes.record_report(std::move(request), context_.get_time());
   ReportHealthRequest::Response response{context_.runtime.get_wall_time()};

@@ -29,7 +29,7 @@ class Leader {
   Task<Result<HeartbeatResponse>> handle_heartbeat(HeartbeatRequest request);
   Task<Result<ReportTrafficRequest::Response>> handle_traffic_report(ReportTrafficRequest request);
   Task<Result<ReportHealthRequest::Response>> handle_health_report(ReportHealthRequest request,
-                                                                   MemberDelays own_delays);
+                                                                   Duration pause_per_second);
   Task<Result<ReportReachabilityRequest::Response>> handle_reachability_report(
       ReportReachabilityRequest request);
   // The caller has confirmed the leadership.

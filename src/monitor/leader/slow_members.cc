@@ -63,9 +63,9 @@ SymptomMap find_slow_monitors(const LeaderContext& context) {
   return find_slow_members(delays_by_name);
 }
 
-bool can_judge_round_trips(const LeaderContext& context, const MemberDelays& leader_delays) {
+bool can_judge_round_trips(const LeaderContext& context, Duration pause_per_second) {
   return context.get_time() >= context.election_time + DelayMeter::kMeasurementDuration &&
-         leader_delays.pause_per_second + DelayMeter::kTimerInterval < kSlowMemberDelays.round_trip;
+         pause_per_second + DelayMeter::kTimerInterval < kSlowMemberDelays.round_trip;
 }
 
 std::vector<std::string> format_symptoms(const SymptomMap& symptoms) {

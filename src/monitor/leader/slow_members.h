@@ -19,7 +19,7 @@ SymptomMap find_slow_monitors(const LeaderContext& context);
 
 // A node measures its round trips to the leader. Returns false if those that it reports now can
 // include pauses of this leader, or of the previous one.
-bool can_judge_round_trips(const LeaderContext& context, const MemberDelays& leader_delays);
+bool can_judge_round_trips(const LeaderContext& context, Duration pause_per_second);
 
 // Returns "NAME (SYMPTOM)" for each member.
 std::vector<std::string> format_symptoms(const SymptomMap& symptoms);

@@ -53,6 +53,7 @@ class SlowMemberFixture {
     cluster_.simulator.run_for(3s);
     healthy_ = load_->take_interval();
   }
+  const LatencyLoad::Interval& get_healthy_interval() const { return healthy_; }
   // Covers the requests since the last call, and so the start of a fault.
   void expect_healthy_latency() {
     const LatencyLoad::Interval interval = load_->take_interval();
@@ -164,6 +165,13 @@ INSTANTIATE_TEST_SUITE_P(Faults, SlowMemberTest, testing::ValuesIn(kFaultCases),
 TEST(PausingLeaderTest, NoNodeIsNamedForItsRoundTrips) {
   for (const int monitor_count : {1, 5}) {
     ScriptedCluster cluster({.monitor_count = monitor_count, .group_count = 8});
+    // Spreads the heartbeats of the nodes evenly over the period of the pauses.
+    for (Machine* node : cluster.get_nodes()) {
+      cluster.set_paused(*node, true);
+      cluster.simulator.run_for(1s + 500ms / 12);
+      cluster.set_paused(*node, false);
+    }
+    cluster.simulator.run_for(15s);
     Machine& leader = cluster.get_leader();
     for (int index = 0; index < 60; ++index) {
       cluster.set_paused(leader, true);
@@ -241,6 +249,18 @@ TEST_F(DistantMemberTest, NodeDoesNotPaceAHighRateOfWrites) {
   set_fault(second_node_, Fault::kLinkDelay);
   cluster_.simulator.run_for(7s);
   expect_healthy_latency();
+}
+
+// About 1% of these reads take further rounds even without a fault, so their p99 is unstable.
+TEST_F(DistantMemberTest, NodeDelaysNoReadOfOftenWrittenKeys) {
+  start_load({.object_size = 4 << 10, .key_count = 512, .writes_per_second = 2000});
+  set_fault(second_node_, Fault::kLinkDelay);
+  cluster_.simulator.run_for(7s);
+  const LatencyLoad::Interval interval = load_->take_interval();
+  const LatencyLoad::Interval& healthy = get_healthy_interval();
+  EXPECT_LE(interval.writes.get_percentile(99), healthy.writes.get_percentile(99) * 3 / 2);
+  EXPECT_LE(interval.reads.get_percentile(97), healthy.reads.get_percentile(97) * 3 / 2);
+  EXPECT_LE(interval.reads.get_percentile(100), healthy.reads.get_percentile(100) * 2);
 }
 
 TEST_F(DistantMemberTest, LeaderStaysIfAllMonitorsAreDistant) {
