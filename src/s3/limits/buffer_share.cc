@@ -49,19 +49,24 @@ std::size_t BufferShare::Claim::get_stripe_margin() const {
   return is_restricted_ ? 4 * held_size : compute_margin(held_size);
 }
 
-void BufferShare::Claim::add_size(std::size_t size) {
-  if (!share_) return;
+// Stripes have a limit of their own, so only those of a restricted client enlarge its margin.
+void BufferShare::Claim::add_stripe(std::size_t size) {
+  if (share_) add_size(is_restricted_ ? size : 0, size);
+}
+
+void BufferShare::Claim::add_size(std::size_t held_size, std::size_t claimed_size) {
   PoolShare& pool = share_->get_pool_share(is_large_);
-  size_ += size;
-  pool.held_size += size;
-  pool.claimed_size += size;
+  size_ += held_size;
+  pool.held_size += held_size;
+  claimed_size_ += claimed_size;
+  pool.claimed_size += claimed_size;
 }
 
 // Any upload of another client fits into the margin, and a client that holds less has a smaller
 // one.
 std::size_t BufferShare::Claim::compute_margin(std::size_t held_size) const {
   const std::size_t min_size = is_large_ ? kUploadWindowSize : MemoryBudget::kMaxSmallSize;
-  return is_restricted_ ? std::max(min_size, held_size) : min_size + held_size / 8;
+  return is_restricted_ ? std::max(min_size, held_size) : (1 + held_size / 8 / min_size) * min_size;
 }
 
 bool BufferShare::Claim::try_hold_buffer(std::size_t size) {
@@ -72,7 +77,7 @@ bool BufferShare::Claim::try_hold_buffer(std::size_t size) {
   }
   unlink();
   pool.holders.push_back(*this);
-  add_size(size);
+  add_size(size, size);
   return true;
 }
 
@@ -94,8 +99,8 @@ void BufferShare::Claim::release_buffers() {
   if (!is_linked()) return;
   unlink();
   PoolShare& pool = share_->get_pool_share(is_large_);
-  pool.held_size -= size_;
-  pool.claimed_size -= std::exchange(size_, 0);
+  pool.held_size -= std::exchange(size_, 0);
+  pool.claimed_size -= std::exchange(claimed_size_, 0);
   notify_first_waiter();
 }
 

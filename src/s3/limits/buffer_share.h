@@ -37,11 +37,11 @@ class BufferShare {
     Task<Status> wait_for_buffer(std::size_t size);
     // The part of the large requests' pool that a stripe must leave free.
     std::size_t get_stripe_margin() const;
-    // For memory that the request has reserved in addition, in the same pool.
-    void add_size(std::size_t size);
+    void add_stripe(std::size_t size);
 
    private:
     std::size_t compute_margin(std::size_t held_size) const;
+    void add_size(std::size_t held_size, std::size_t claimed_size);
     bool try_hold_buffer(std::size_t size);
     bool may_extend_wait(TimePoint now) const;
     void release_buffers();
@@ -51,7 +51,8 @@ class BufferShare {
     const RequestBody& body_;
     bool is_restricted_;
     bool is_large_ = false;
-    std::size_t size_ = 0;
+    std::size_t size_ = 0;  // In held_size.
+    std::size_t claimed_size_ = 0;
     Notifier became_first_;  // Among the waiters, or a holder has ended.
   };
 

@@ -56,7 +56,7 @@ StripeBuffer OperationContext::reserve_stripe(std::optional<std::uint64_t> blob_
   if (blob_size > StripeBuffer::kMaxInterleavedSize)
     margin = memory_budget.try_reserve(buffer_claim.get_stripe_margin());
   StripeBuffer buffer(memory_budget, margin ? blob_size : std::nullopt);
-  buffer_claim.add_size(buffer.get_reserved_size());
+  buffer_claim.add_stripe(buffer.get_reserved_size());
   return buffer;
 }
 

@@ -52,8 +52,8 @@ class MemoryBudget {
         small_pool_(runtime, small_capacity_),
         large_capacity_(capacity_bytes / 32 * 11),
         large_pool_(runtime, large_capacity_),
-        stripe_limit_(runtime, capacity_bytes / 32 * 11 / 8 * 5),
-        stripe_capacity_(capacity_bytes / 32 * 11 / 8 * 5),
+        stripe_capacity_(compute_stripe_capacity(large_capacity_)),
+        stripe_limit_(runtime, stripe_capacity_),
         block_pool_(runtime, capacity_bytes / 32),
         download_capacity_(capacity_bytes / 8 * 3),
         download_pool_(runtime, download_capacity_) {}
@@ -81,14 +81,18 @@ class MemoryBudget {
   // A BlockReserver. It may use free space of the downloads and of the large requests, but leaves
   // them an eighth and about half of their pools.
   std::optional<Reservation> try_reserve_blocks(std::size_t size);
-  // Reserves free space of the large requests for the stripe of an upload. Stripes leave them 3/8
-  // of their pool.
+  // Reserves free space of the large requests for the stripe of an upload.
   std::optional<std::array<Reservation, 2>> try_reserve_stripe(std::size_t size);
 
  private:
   friend class BufferShare;
   friend class DownloadWindow;
 
+  // Stripes leave the upload windows that fit into 3/8 of the pool, and one for a client's margin.
+  static std::size_t compute_stripe_capacity(std::size_t pool_size) {
+    const std::size_t window_count = pool_size / 8 * 3 / kUploadWindowSize + 1;
+    return pool_size - std::min<std::size_t>(pool_size, window_count * kUploadWindowSize);
+  }
   MemoryPool& select_pool(std::size_t size) { return is_large(size) ? large_pool_ : small_pool_; }
   std::optional<Reservation> try_reserve_or_borrow(MemoryPool& own_pool, std::size_t size);
   Task<Result<Reservation>> reserve_or_borrow(MemoryPool& own_pool, std::size_t size);
@@ -101,8 +105,8 @@ class MemoryBudget {
   std::size_t large_capacity_;
   MemoryPool large_pool_;
   std::size_t large_claimed_size_ = 0;
-  MemoryPool stripe_limit_;  // Counts the part of `large_pool_` that stripes occupy.
   std::size_t stripe_capacity_;
+  MemoryPool stripe_limit_;  // Counts the part of `large_pool_` that stripes occupy.
   MemoryPool block_pool_;
   std::size_t download_capacity_;
   MemoryPool download_pool_;

@@ -141,7 +141,7 @@ TEST_F(UserTest, OnlyTheFirstWaitersOfASlowClientWaitLongerAndNotWithoutEnd) {
     }
     return service_.get_traffic_meter().select_statistics(RequestClass::kWrite).server_error_count;
   };
-  const std::size_t waiter_count = connections_.size() - 3;
+  const std::size_t waiter_count = connections_.size() - 4;
   EXPECT_EQ(count_refusals_after(30s), waiter_count - BufferShare::kMaxLongWaitCount);
   EXPECT_EQ(count_refusals_after(20s), waiter_count);
 }
