@@ -20,6 +20,8 @@ namespace {
 constexpr Duration kMinLogInterval = 1s;
 // The buffer of a socket takes this at once.
 constexpr std::size_t kMaxUnreservedBodySize = 4096;
+// Below the 3 s after which the AWS SDK for C++ abandons a request.
+constexpr Duration kMaxRefusalDelay = 2s;
 constexpr std::size_t kMaxIdleShareCount = 1024;
 
 // The query is left out because it can hold a signature.
@@ -121,6 +123,8 @@ OperationTask S3Service::run_operation(HttpExchange& exchange, FormUpload* form,
   if (route) record.operation = (*route)->name;
   AdmissionController* const admission = find_admission_controller(*record.request);
   if (admission != nullptr && !admission->try_admit(record.start_time)) {
+    // A refusal costs as much as a cached GET, and its client sends the next request at once.
+    co_await refusal_limiter_.wait_for_turn(record.start_time + kMaxRefusalDelay);
     co_return make_s3_error(kSlowDown, "the cluster is overloaded: concurrency_limit={} per thread",
                             admission->get_limit());
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/client_traffic.h"
+#include "http/iteration_limiter.h"
 #include "s3/identity/identity_service.h"
 #include "s3/limits/quota_enforcer.h"
 #include "s3/limits/rate_limiter.h"
@@ -12,6 +13,9 @@ namespace dodeca::s3 {
 // Authenticates a request, runs its operation and formats its error.
 class S3Service final : public HttpHandler {
  public:
+  // Of the event loop, for the requests that an AdmissionController refuses.
+  static constexpr std::size_t kRefusalsPerIteration = 64;
+
   // `runtime` and `backend` must outlive the service, and the service its responses.
   S3Service(Runtime& runtime, Backend& backend, std::string region, std::size_t max_buffered_bytes)
       : runtime_(runtime),
@@ -70,6 +74,7 @@ class S3Service final : public HttpHandler {
   std::map<std::string, std::shared_ptr<BufferShare>, std::less<>> buffer_shares_;  // By client.
   AdmissionController read_admission_ = AdmissionController::create_for_reads();
   AdmissionController write_admission_;
+  IterationLimiter refusal_limiter_{runtime_, kRefusalsPerIteration};
   Authenticator authenticator_{backend_};
   std::optional<IdentityService> identity_service_;
   std::optional<QuotaEnforcer> quota_enforcer_;

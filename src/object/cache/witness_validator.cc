@@ -9,6 +9,9 @@ namespace {
 
 // Reads do not need the monitors, so they stop waiting for them.
 constexpr Duration kConfirmationTimeout = 25ms;
+// A round takes several iterations of the event loop, which together can exceed that timeout on an
+// overloaded thread. Asking the owners would then double the thread's work per read.
+constexpr int kMinWaitCount = 4;
 constexpr Duration kRequestTimeout = 1s;
 // Of the polls of one monitor, and of the seal checks. A frozen peer accumulates no more.
 constexpr int kMaxPendingCount = 8;
@@ -45,7 +48,7 @@ Task<bool> WitnessValidator::confirm_read(AnnouncementFeeds::Read& read) {
   using enum AnnouncementFeeds::ReadState;
   TimePoint request_time = runtime_.get_time();
   const TimePoint deadline = request_time + kConfirmationTimeout;
-  while (true) {
+  for (int wait_count = 0;; ++wait_count) {
     const AnnouncementFeeds::ReadState state = feeds_.check_read(read, subscriber_);
     if (state == kConfirmed) co_return true;
     if (state == kDirty) {
@@ -53,7 +56,7 @@ Task<bool> WitnessValidator::confirm_read(AnnouncementFeeds::Read& read) {
       co_return false;
     }
     const TimePoint now = runtime_.get_time();
-    if (now >= deadline) {
+    if (now >= deadline && wait_count >= kMinWaitCount) {
       count_rare_path("witness times out");
       feeds_.report_timeout(read);
       co_return false;
@@ -64,7 +67,8 @@ Task<bool> WitnessValidator::confirm_read(AnnouncementFeeds::Read& read) {
       request_time = now + AnnouncementFeeds::kHedgeDelay;
     }
     if (state == kNoFeeds) co_return false;
-    co_await feeds_changed_.wait_until(runtime_, std::min(request_time, deadline));
+    co_await feeds_changed_.wait_until(
+        runtime_, now < deadline ? std::min(request_time, deadline) : request_time);
   }
 }
 

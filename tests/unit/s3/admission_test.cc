@@ -138,6 +138,38 @@ TEST_F(AdmissionTest, OverloadOfReadsRefusesOnlyReadsAndBeforeAnyWork) {
   EXPECT_EQ(get_content("key"), "content");
 }
 
+TEST_F(AdmissionTest, RefusalsLeaveTheEventLoopToAdmittedRequestsForABoundedTime) {
+  backend_.before_object_operation = [&] { return server_process_.sleep_for(2s); };
+  for (int index = 0; index < 400; ++index) {
+    start_request({"HEAD", "/bucket/key"});
+    simulator_.run_for(20ms);
+  }
+  for (int index = 0; index < 40; ++index) start_request({"HEAD", "/bucket/key"});
+  std::deque<TestConnection> connections;
+  while (connections.size() < 4 * S3Service::kRefusalsPerIteration)
+    connections.emplace_back(simulator_, client_process_, address_2_);
+  const auto count_refusals = [&] {
+    return service_.get_traffic_meter().select_statistics(RequestClass::kRead).server_error_count;
+  };
+  // Each iteration takes 1 ns.
+  const auto run_iterations_after = [&](Duration pause_duration) {
+    server_process_.pause();
+    simulator_.run_for(pause_duration);
+    server_process_.resume();
+    simulator_.run_for(1ns);
+  };
+  simulator_.get_network().get_options().split_probability = 0;
+  simulator_.run_for(10ms);
+  const std::uint64_t initial_count = count_refusals();
+  server_process_.pause();
+  for (TestConnection& connection : connections)
+    ASSERT_TRUE(connection.send_bytes(format_request({"HEAD", "/bucket/key"})));
+  run_iterations_after(10ms);
+  EXPECT_EQ(count_refusals() - initial_count, S3Service::kRefusalsPerIteration);
+  run_iterations_after(2s);
+  EXPECT_EQ(count_refusals() - initial_count, connections.size());
+}
+
 TEST_F(AdmissionTest, ExcessUploadsAreRefusedQuicklyBeforeTheirBodyAndAdmittedOnesFinish) {
   const Request upload{
       "PUT", "/bucket/key", {{"expect", "100-continue"}}, std::string(8 << 20, 'x')};

@@ -60,6 +60,21 @@ TEST_P(WitnessScenarioTest, ReadsStopWaitingForFrozenMonitorsAndResume) {
   EXPECT_TRUE(read_until_confirmed());
 }
 
+// Each iteration of its event loop exceeds the timeout of a confirmation.
+TEST_P(WitnessScenarioTest, OverloadedReaderDoesNotFallBackToTheOwners) {
+  run_for(1s);
+  const std::uint64_t initial_count = count_confirmed_reads();
+  read_concurrently(0, 1us);
+  for (int index = 0; index < 20; ++index) {
+    cluster_.set_paused(reader_, true);
+    run_for(30ms);
+    cluster_.set_paused(reader_, false);
+    run_for(1us);
+  }
+  wait_for_operations();
+  EXPECT_EQ(count_confirmed_reads() - initial_count, 1);
+}
+
 // The first parameter is the number of owners that have the staged write while the reader
 // validates.
 class PartialStageTest : public WitnessScenario,
