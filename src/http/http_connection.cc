@@ -15,6 +15,8 @@ constexpr std::uint64_t kMaxDiscardedSize = 256 * 1024;
 constexpr std::uint64_t kMaxReceivedSize = 8 << 20;
 // How long a response that may be ignored waits for a further request, which proves that.
 constexpr Duration kPipeliningTimeout = 100ms;
+// Replaces kIdleTimeout after try_end_output, except during a drain.
+constexpr Duration kHalfClosedIdleTimeout = 1h;
 constexpr Duration kLingerTimeout = 5s;
 constexpr Duration kMinRetransmissionTimeout = 200ms;
 // The AWS SDK for C++ has 3 s.
@@ -133,10 +135,16 @@ Task<std::optional<HttpResult<HttpRequest>>> HttpConnection::read_request() {
   max_input_gap_ = {};
   read_delays_.begin_request(parser_.has_input());
   if (withholds_responses_ && !parser_.has_input()) co_await wait_for_pipelined_input();
-  const bool has_input =
-      parser_.has_input() || co_await receive_input(runtime_.get_time() + kIdleTimeout);
+  HttpResult<void> input;
+  const TimePoint max_deadline = last_input_time_ + kHalfClosedIdleTimeout;
+  while (!parser_.has_input()) {
+    input = co_await receive_input(runtime_.get_time() + kIdleTimeout);
+    const bool may_wait = !input && input.error() == HttpError::kTimeout && is_keep_alive_ &&
+                          runtime_.get_time() < max_deadline;
+    if (!may_wait || !try_end_output()) break;
+  }
   is_pipeline_empty_ = false;
-  if (!has_input) {
+  if (!input) {
     co_await send_close_message();
     co_return std::nullopt;
   }

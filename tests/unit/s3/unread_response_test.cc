@@ -83,6 +83,18 @@ TEST_F(UnreadResponseTest, StopServesAnIdleClientUntilItCloses) {
   expect_uploads(7);
 }
 
+TEST_F(UnreadResponseTest, IdleTimeoutOnlyEndsTheOutput) {
+  TestConnection connection = open_connection();
+  ASSERT_TRUE(connection.send_bytes(format_upload(0)));
+  EXPECT_EQ(connection.read_response().status, 200);
+  EXPECT_TRUE(connection.wait_for_close(kIdleTimeout + 1s));
+  simulator_.run_for(30min);
+  ASSERT_TRUE(connection.send_bytes(format_upload(1)));
+  expect_uploads(2);
+  simulator_.run_for(1h);
+  EXPECT_EQ(server_.get_connection_count(), 0);
+}
+
 // After its reconnection, the client would write beside its queued requests.
 TEST_F(UnreadResponseTest, DrainKeepsTheOutputOpenWhileRequestsArrive) {
   TestConnection connection = open_connection();
