@@ -338,6 +338,9 @@ ArrivalOrder VersionClient::make_link_order(Requester& requester) const {
 
 Task<Result<Version>> VersionClient::link_version(WriteRecord source, WriteCondition condition,
                                                   ArrivalOrder* order) {
+  // The new version has parts, but is no result of that upload. No write has the incremented id.
+  if (std::optional<UploadId>& id = source.version->attributes.upload_id)
+    id->write_id = increment_id(id->write_id);
   OrderedWrite write(context_, finisher_, make_head_key(source.key),
                      std::make_unique<ConditionalWriteCommand>(std::move(condition)),
                      order != nullptr ? order->get_requester() : nullptr, order);

@@ -262,8 +262,6 @@ Task<S3Result<std::optional<HttpResponse>>> link_version_after_head(OperationCon
   DODECA_CO_RETURN_IF_ERROR(lock);
   attributes.lock = std::move(*lock);
   attributes.superseded_date = {};
-  // The copy has parts, but is no result of that upload. No write has the incremented id.
-  if (std::optional<UploadId>& id = attributes.upload_id) id->write_id = increment_id(id->write_id);
   DODECA_CO_RETURN_IF_ERROR(context.check_client_waits());
   S3Status refusal;
   const auto is_allowed = [&](const ConditionSubject* object) {
