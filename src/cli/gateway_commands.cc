@@ -110,6 +110,9 @@ Result<Report> run_gateway(const Arguments& arguments) {
                                          : std::min(get_memory_limit() / 4, kMaxDefaultBufferBytes);
   log_info("buffer_memory={}", format_size(buffer_bytes));
   options.max_buffered_bytes = buffer_bytes / thread_count;
+  options.max_connection_count = std::min<std::uint64_t>(
+      options.max_connection_count,
+      compute_connection_limit(get_memory_limit(), buffer_bytes) / thread_count);
   if (options.max_buffered_bytes < kMinBufferBytesPerThread) {
     return make_error(
         ErrorCode::kInvalidArgument, "buffer-memory={} must be at least {} for each of threads={}",

@@ -46,5 +46,10 @@ TEST_F(ResourceLimitsTest, RoundsTheCpuQuotaUp) {
   EXPECT_EQ(get_cpu_limit(directory_), 1);
 }
 
+TEST_F(ResourceLimitsTest, ConnectionsTakeAQuarterOfTheMemory) {
+  EXPECT_EQ(compute_connection_limit(1 << 30, 64 << 20), 2048);
+  EXPECT_EQ(compute_connection_limit(1 << 30, 512 << 20), 4096);
+}
+
 }  // namespace
 }  // namespace dodeca
