@@ -162,9 +162,11 @@ void NodeWatcher::send_ping(NodeId node, std::size_t padding_size) {
   ++state.pending_count;
   state.last_ping_time = runtime_.get_time();
   if (!state.unanswered_ping_time) state.unanswered_ping_time = state.last_ping_time;
+  const int max_check_count = static_cast<int>(nodes_.size() / kMaxRotationPingCount + 1);
+  const GatewayPingRequest request{std::string(padding_size, '\0'), process_id_, gateway_name_,
+                                   std::max(kRotationInterval, max_check_count * kCheckInterval)};
   connection_.get_rpc_client()
-      .prepare_call(state.address, GatewayPingRequest{std::string(padding_size, '\0')},
-                    kPingTimeout)
+      .prepare_call(state.address, request, kPingTimeout)
       .set_callback([this, node, address = state.address, send_time = state.last_ping_time](
                         const Result<GatewayPingRequest::Response>& reply) {
         if (nodes_[to_integer(node)].address == address)

@@ -1,20 +1,16 @@
 """A download across a stall of its gateway."""
 
 import contextlib
-import http.client
 import time
 
-from support.known_bugs import check_known_bug, expect_known_bug
 from support.objects import MIB
 from support.observed_cluster import ClusterFactory
 from support.s3_client import BUCKET, HttpClient
 
 OBJECT_SIZE = 64 * MIB
 STALL_DURATION_S = 32  # Exceeds kBlobRetention.
-READ_TIMEOUT_S = 3  # The gateway retries the freed blobs for 60 s before it closes the connection.
 
 
-@expect_known_bug("G102", is_deterministic=False)
 def test_download_keeps_its_overwritten_version(start_cluster: ClusterFactory) -> None:
     cluster = start_cluster("--monitors=1", "--groups=4")
     objects = cluster.create_objects()
@@ -29,11 +25,4 @@ def test_download_keeps_its_overwritten_version(start_cluster: ClusterFactory) -
         cluster.control_processes("pause", "gw1")
         time.sleep(STALL_DURATION_S)
         cluster.control_processes("resume", "gw1")
-        connection.sock.settimeout(READ_TIMEOUT_S)
-        body = bytearray()
-        with contextlib.suppress(OSError, http.client.HTTPException):
-            while chunk := response.read(MIB):
-                body += chunk
-    cluster.control_processes("kill")
-    assert expected_body.startswith(body), "the download has wrong bytes"
-    check_known_bug(len(body) == OBJECT_SIZE, f"received_bytes={len(body)} of {OBJECT_SIZE}")
+        assert response.read() == expected_body

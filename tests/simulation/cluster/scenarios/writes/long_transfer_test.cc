@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "map/availability.h"
+#include "node/gateway_stall_tracker.h"
 #include "simulation/cluster/harness/simulated_cluster.h"
 #include "support/known_bug.h"
 
@@ -88,6 +89,13 @@ class LongTransferTest : public testing::Test {
     ASSERT_TRUE(status) << status.error().message;
     expect_content(*run_task(gateway_->client->open_object(key_, {})).value());
   }
+  std::unique_ptr<ObjectReader> open_overwritten_object() {
+    write_object(content_);
+    auto reader = run_task(gateway_->client->open_object(key_, {})).value();
+    write_object("new content");
+    cluster_.simulator.run_for(1s);  // For the notice of the overwrite.
+    return reader;
+  }
   void download_overwritten_object_across(const std::function<void(int slot)>& restart) {
     write_object(content_);
     const auto reader = run_task(gateway_->client->open_object(key_, {})).value();
@@ -97,10 +105,7 @@ class LongTransferTest : public testing::Test {
   }
   // The pause of the gateway stands for the time that the restoration of a large object takes.
   bool download_across_drains(int owner_count) {
-    write_object(content_);
-    const auto reader = run_task(gateway_->client->open_object(key_, {})).value();
-    write_object("new content");
-    cluster_.simulator.run_for(1s);  // For the notice of the overwrite.
+    const auto reader = open_overwritten_object();
     const TimePoint pause_time = cluster_.simulator.get_time();
     gateway_->process->pause();
     for (int slot = 0; slot < owner_count; ++slot) drain_owner(slot);
@@ -165,10 +170,7 @@ TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansAStopOfAllOwners) {
 
 TEST_F(LongTransferTest, DownloadOfASmallOverwrittenBlobSpansAStopOfAllOwners) {
   content_.resize(7 * kRowSize);
-  write_object(content_);
-  const auto reader = run_task(gateway_->client->open_object(key_, {})).value();
-  write_object("new content");
-  cluster_.simulator.run_for(1s);  // For the notice of the overwrite.
+  const auto reader = open_overwritten_object();
   restart_all_owners();
   expect_content(*reader);
 }
@@ -195,7 +197,57 @@ TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansFiveFastDrains) {
 TEST_F(LongTransferTest, DownloadOfALargeBlobSpansFiveDrainsWhileItsGatewayIsPaused) {
   content_.resize(20 * kRowSize);
   EXPECT_TRUE(download_across_drains(0));
-  EXPECT_KNOWN_BUG("G18", download_across_drains(kReplacedOwnerCount));
+  EXPECT_TRUE(download_across_drains(kReplacedOwnerCount));
+}
+
+TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansAStallOfItsGateway) {
+  for (const Duration stall : {kBlobRetention + 1s, Duration(9min)}) {
+    const auto reader = open_overwritten_object();
+    gateway_->process->pause();
+    cluster_.simulator.run_for(stall);
+    gateway_->process->resume();
+    cluster_.simulator.run_for(2 * kBlobRetention);
+    expect_content(*reader);
+  }
+}
+
+TEST_F(LongTransferTest, DownloadOfAnOverwrittenObjectSpansAPartitionOfItsGateway) {
+  const auto reader = open_overwritten_object();
+  const auto partition = cluster_.add_partition({{gateway_}});
+  cluster_.simulator.run_for(2 * kBlobRetention);
+  cluster_.remove_partition(partition);
+  cluster_.simulator.run_for(2 * kBlobRetention);
+  expect_content(*reader);
+}
+
+TEST_F(LongTransferTest, DownloadOfALargeBlobSpansDrainsLateInAStallOfItsGateway) {
+  content_.resize(20 * kRowSize);
+  const auto reader = open_overwritten_object();
+  gateway_->process->pause();
+  cluster_.simulator.run_for(2 * kBlobRetention);
+  for (int slot = 0; slot < kReplacedOwnerCount; ++slot) drain_owner(slot);
+  cluster_.simulator.run_for(2 * kBlobRetention);
+  gateway_->process->resume();
+  cluster_.simulator.run_for(1s);
+  expect_content(*reader);
+}
+
+TEST_F(LongTransferTest, StallOfAGatewayExtendsTheRetentionOnlyUntilItsLimitOrTheGatewaysEnd) {
+  for (const bool is_killed : {false, true}) {
+    write_object(content_);
+    const BlobId blob = run_task(gateway_->client->get_record(key_)).value().blobs[0].id;
+    const Store& store = cluster_.list_owners(key_)[0]->node->get_store();
+    write_object("new content");
+    cluster_.simulator.run_for(2s);
+    gateway_->process->pause();
+    cluster_.simulator.run_for(2 * kBlobRetention);
+    EXPECT_TRUE(store.is_row_retained(GroupId{}, blob, 0));
+    if (is_killed) cluster_.crash_machine(*gateway_, CrashMode::kKill);
+    cluster_.simulator.run_for(is_killed ? kBlobRetention : GatewayStallTracker::kMaxStallDuration);
+    EXPECT_FALSE(store.is_row_retained(GroupId{}, blob, 0));
+    if (!is_killed) gateway_->process->resume();
+    cluster_.simulator.run_for(kBlobRetention);
+  }
 }
 
 TEST_F(LongTransferTest, DownloadOfARenewedBlobSpansFiveDrainsToSmallNodes) {
@@ -208,10 +260,7 @@ TEST_F(LongTransferTest, DownloadOfARenewedBlobSpansFiveDrainsToNodesThatItNearl
 
 TEST_F(LongTransferTest, FirstSwitchMakesADownloadRenewItsLargeBlobForTheLaterMoves) {
   content_.resize(20 * kRowSize);
-  write_object(content_);
-  const auto reader = run_task(gateway_->client->open_object(key_, {})).value();
-  write_object("new content");
-  cluster_.simulator.run_for(1s);  // For the notice of the overwrite.
+  const auto reader = open_overwritten_object();
   drain_owner(kReplacedOwnerCount);
   gateway_->process->pause();
   for (int slot = 0; slot < kReplacedOwnerCount; ++slot) drain_owner(slot);
