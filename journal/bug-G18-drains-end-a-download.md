@@ -33,9 +33,10 @@ The wait has `MoveDoesNotCopyALargeDeletedBlobWithoutADownload` and `FirstSwitch
 **Cost.** After recent overwrites, a switching slot is unavailable for 1 s longer. A blob that is first renewed after the throttled copy is copied without
 the throttle. A stop enters up to 262,144 blobs into the index instead of 32,768.
 
-**Still open.** Only the gateway's restoration protects the download if a destination is nearly full (a piece of 62 MiB on nodes of 70 MiB failed in one run), or if the
-gateway is frozen from the overwrite through five switches. The expected failures are `DownloadOfARenewedBlobSpansFiveDrainsToNodesThatItNearlyFills` and
-`DownloadOfALargeBlobSpansFiveDrainsWhileItsGatewayIsPaused`. Each has a control that passes: without the drains, or with larger destinations.
+A gateway that is frozen from the overwrite through five switches is covered by [the fix of G102](bug-G102-gateway-stall-ends-download.md).
+
+**Still open.** Only the gateway's restoration protects the download if a destination is nearly full (a piece of 62 MiB on nodes of 70 MiB failed in one run).
+The expected failure is `DownloadOfARenewedBlobSpansFiveDrainsToNodesThatItNearlyFills`. Its control passes with larger destinations.
 
 **Not built.** A former holder could serve its retained blobs after the release. The store would have to keep them through the removal of their shard and relocate them without
 one, and the gateway would have to ask nodes that the map no longer names. [The fix for tiny pieces](bug-H1-full-cluster.md#retained-pieces-of-tiny-objects) adds a third case, found by reading.
