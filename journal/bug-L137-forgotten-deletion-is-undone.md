@@ -18,6 +18,9 @@ Each process keeps the receipt times of up to 4,096 maps, about one per second. 
 | Bound the age by the 30 s of an early horizon | It would refuse every long copy to a new key on a busy cluster |
 | The removal of an absent null version writes a tombstone | It adds a record that a full cluster must admit, for a request that changes nothing |
 
+**Two faults of the first version,** found by a model-run review. A gateway refused slow PUTs of new keys in its first second, because it had no map of 1 s before them; the map of the checkpoint itself now suffices at the arrival.
+And the rule for suspended versioning refused every long UploadPartCopy on a busy cluster; it now covers only objects.
+
 **Tests.** `DoesNotUndoALaterDeletionThatIsCollectedAndForgotten` now raises the setting after the collection, and `DoesNotUndoAForgottenRemovalOfAnAbsentNullVersion` is new. Both fail without their rule.
 
-**Cost, counted.** No message. With suspended versioning, a write gets 503 if 4 owners have restarted or have seen 65,000 other keys since its arrival.
+**Cost, counted.** No message. With suspended versioning, a write of an object gets 503 if 4 owners have restarted or have seen 65,000 other keys since its arrival.

@@ -19,7 +19,7 @@ constexpr Duration kMaxDateError = 15min;
 
 void QueueSummary::begin_round(const ObjectKey& key, TimePoint arrival_time,
                                const GroupRoute& route) {
-  bucket_ = key.bucket;
+  if (key.kind == KeyKind::kObject || key.version_id == kNullVersionId) object_bucket_ = key.bucket;
   group_ = route.group;
   arrival_time_ = arrival_time;
   // Another process may then answer for a slot.
@@ -96,7 +96,8 @@ void QueueSummary::add_state(SlotIndex slot, const QueueState& state,
 
 bool QueueSummary::may_have_forgotten_write(const std::optional<Tag>& highest_tag) const {
   // With suspended versioning, the removal of an absent null version leaves no record.
-  const BucketVersioning* versioning = connection_.get_map()->find_versioning(bucket_);
+  const BucketVersioning* versioning =
+      object_bucket_ ? connection_.get_map()->find_versioning(*object_bucket_) : nullptr;
   return (versioning != nullptr && !versioning->is_enabled) ||
          !is_version_older(highest_tag, kMaxDateError);
 }
@@ -104,9 +105,12 @@ bool QueueSummary::may_have_forgotten_write(const std::optional<Tag>& highest_ta
 bool QueueSummary::is_version_older(const std::optional<Tag>& highest_tag, Duration margin) const {
   // A checkpoint collects only the tombstones that were begun before its horizon.
   if (!highest_tag) {
-    const Epoch horizon = connection_.get_map()->get_group(group_).checkpoint.horizon;
-    return horizon == 0 || connection_.get_map_history().get_receipt_time(horizon) <=
-                               arrival_time_ - kMaxRecentMapAge;
+    const GroupCheckpoint checkpoint = connection_.get_map()->get_group(group_).checkpoint;
+    const MapHistory& history = connection_.get_map_history();
+    // The second case serves a new process: a horizon is at least 2 s older than its checkpoint.
+    return checkpoint.horizon == 0 ||
+           history.get_receipt_time(checkpoint.horizon) <= arrival_time_ - kMaxRecentMapAge ||
+           history.get_receipt_time(checkpoint.epoch) <= arrival_time_ + kMaxPromptWriteAge;
   }
   // A tag revision keeps the date of its base, so only its id shows when it was written.
   const std::uint64_t time_ms =

@@ -66,7 +66,7 @@ class QueueSummary {
 
   ClusterConnection& connection_;
   TimePoint arrival_time_;
-  BucketId bucket_{};
+  std::optional<BucketId> object_bucket_;  // Set for an object or its null version.
   GroupId group_{};
   Epoch changed_epoch_ = 0;
   Round round_;
