@@ -106,7 +106,10 @@ Result<Report> run_import(AdminClient& client, const Arguments& arguments) {
   const Result<std::string> text = read_text_file(arguments.get_path("secret-file"));
   DODECA_RETURN_IF_ERROR(text);
   request.secret_key = boost::trim_copy(std::string(remove_byte_order_mark(*text)));
-  return make_change_report(client.call_leader(std::move(request)));
+  Result<ChangeResponse> response = client.call_leader(request);
+  if (response && request.expiry_time)
+    response->message += fmt::format(" It expires at {}.", format_timestamp(*request.expiry_time));
+  return make_change_report(response);
 }
 
 Result<Report> run_create(AdminClient& client, const Arguments& arguments) {

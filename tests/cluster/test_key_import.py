@@ -13,7 +13,8 @@ def test_import_with_an_expiry_can_be_repeated(start_cluster: ClusterFactory) ->
     cluster.run_command(*arguments)
     time.sleep(1.1)  # The second expiry time differs, also in whole seconds.
     keys = cluster.query_json("key", "list")
-    cluster.run_command(*arguments)
+    (expiry_time,) = (key["expiry_time"] for key in keys["keys"] if key["expiry_time"])
+    assert f"expires at {expiry_time}" in cluster.run_command(*arguments).stdout
     assert cluster.query_json("key", "list") == keys
     result = cluster.run_command(*arguments[:-1], "--expires=89d", check=False)
     assert "another secret or scope, user or expiry time" in result.stderr

@@ -114,8 +114,10 @@ Status ServerCertificate::reload_if_changed() {
   if (versions == file_versions_) return {};
   Result<Context> context = create_context(chain_path_, key_path_, min_version_);
   DODECA_RETURN_IF_ERROR(context);
-  const std::pair<WallTime, WallTime> validity = compute_validity(*context);
-  if (is_valid_now(validity_) && !is_valid_now(validity)) {
+  // The trust store takes about 20 ms to read, and a refused chain is checked every second.
+  if (std::exchange(checked_versions_, versions) != versions)
+    checked_validity_ = compute_validity(*context);
+  if (is_valid_now(validity_) && !is_valid_now(checked_validity_)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "tls_certificate={} has a certificate that has expired or is not valid yet; "
                       "remove it if it is a cross-signature",
@@ -131,7 +133,7 @@ Status ServerCertificate::reload_if_changed() {
   }
   context_ = std::move(*context);
   file_versions_ = versions;
-  validity_ = validity;
+  validity_ = checked_validity_;
   log_info("loaded tls_certificate={}", chain_path_.native());
   return {};
 }

@@ -44,6 +44,8 @@ class ServerCertificate {
   Context context_;
   std::string file_versions_;               // Of `context_`.
   std::pair<WallTime, WallTime> validity_;  // Of `context_`.
+  std::string checked_versions_;            // Of the last files that could be parsed.
+  std::pair<WallTime, WallTime> checked_validity_;
   std::string last_error_;
   TimePoint next_check_time_ = TimePoint::min();
 };
