@@ -188,7 +188,9 @@ class GatewayProcess {
     log_info("draining with drain_delay={} drain_timeout={}", format_duration(options_.drain_delay),
              format_duration(options_.drain_timeout));
     // Closing an idle connection races with its next request; "Connection: close" does not.
-    for (GatewayThread& thread : threads_) thread.set_keep_alive(false);
+    if (options_.drain_delay > 0s) {
+      for (GatewayThread& thread : threads_) thread.set_keep_alive(false);
+    }
     co_await runtime_.sleep_for(options_.drain_delay);
     is_stopping_ = true;
     std::vector<Future<Status>> stops;

@@ -66,6 +66,7 @@ TEST_F(UnreadResponseTest, StopServesAnIdleClientUntilItCloses) {
   for (const std::string& bytes : {format_upload(0), format_upload(1) + format_upload(2)})
     ASSERT_TRUE(connections.emplace_back(open_connection()).send_bytes(bytes));
   simulator_.run_for(1s);
+  server_.disable_keep_alive();
   server_process_.spawn(server_.stop(1h));
   for (int index = 3; index < 7; ++index) {
     simulator_.run_for(8s);
@@ -81,6 +82,16 @@ TEST_F(UnreadResponseTest, StopServesAnIdleClientUntilItCloses) {
   const HttpServer next_server(server_process_, *server_process_.get_network().listen(address_, {}),
                                service_, kMaxConnectionCount);
   expect_uploads(7);
+}
+
+// The client would reconnect before the next process listens.
+TEST_F(UnreadResponseTest, StopWithoutADrainWaitsForNoIdleClient) {
+  TestConnection connection = open_connection();
+  ASSERT_TRUE(connection.send_bytes(format_upload(0)));
+  simulator_.run_for(1s);
+  server_process_.spawn(server_.stop(1h));
+  simulator_.run_for(1s);
+  EXPECT_EQ(server_.get_connection_count(), 0);
 }
 
 TEST_F(UnreadResponseTest, IdleTimeoutOnlyEndsTheOutput) {
