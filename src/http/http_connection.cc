@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "http/dates.h"
+#include "runtime/work_scheduler.h"
 
 namespace dodeca {
 namespace {
@@ -412,7 +413,9 @@ Task<> HttpConnection::close_gracefully(TimePoint min_deadline) {
   while (runtime_.get_time() < deadline) {
     const Result<Buffer> bytes = co_await stream_->read(deadline);
     if (!bytes || bytes->empty()) break;
-    co_await runtime_.yield_to_event_loop();
+    // The bodies of many refused uploads would otherwise take the thread from the admitted ones.
+    co_await runtime_.get_scheduler().wait_for_turn(
+        WorkClass::kMaintenance, WorkScheduler::compute_cost(1, 2 * bytes->size()));
   }
 }
 

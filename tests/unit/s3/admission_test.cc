@@ -4,6 +4,7 @@
 #include <list>
 
 #include "gateway_fixture.h"
+#include "runtime/work_scheduler.h"
 #include "s3/transfer/admission_controller.h"
 #include "s3/transfer/download_window.h"
 
@@ -187,6 +188,24 @@ TEST_F(AdmissionTest, ExcessUploadsAreRefusedQuicklyBeforeTheirBodyAndAdmittedOn
   EXPECT_LT(simulator_.get_time() - start_time, 100ms);
   ASSERT_TRUE(admitted_connection.send_bytes(upload.body));
   EXPECT_EQ(admitted_connection.read_response().status, 200);
+}
+
+TEST_F(AdmissionTest, BodiesOfRefusedUploadsAreDiscardedAsBackgroundWork) {
+  simulator_.get_network().get_options().split_probability = 0;
+  while (connections_.size() < 100)
+    start_request({"PUT", "/absent/key", {{"content-length", "9000000"}}});
+  simulator_.run_for(1s);
+  server_process_.pause();
+  for (TestConnection& connection : connections_)
+    ASSERT_TRUE(connection.send_bytes(std::string(32 << 10, 'a')));
+  simulator_.run_for(1s);
+  server_process_.resume();
+  // Each iteration of the event loop takes 1 ns.
+  simulator_.run_for(1ns);
+  const TimePoint start_time = simulator_.get_time();
+  simulator_.run_task(server_process_,
+                      server_process_.get_scheduler().wait_for_turn(WorkClass::kMaintenance, 1));
+  EXPECT_GT(simulator_.get_time() - start_time, 2ns);
 }
 
 TEST_F(AdmissionTest, PausedDownloadsAreBoundedAndDelayNoOtherRequest) {
