@@ -9,6 +9,9 @@
 **Fix.** A probe also opens a TCP connection to each node, and closes it at once. Until that succeeds the node is unconfirmed, and after 2.5 s of failures it is unreachable, like a node that answers no ping.
 The gateway repeats the attempt until it succeeds. No message changes.
 
+The first version also counted such a node for the gateway's readiness. A model-run reviewer then made all gateways unready with one `maintenance check`, although they served every request,
+and the leader ignored them for leases. `GatewaysThatCanOpenNoConnectionStayReadyAndRefuseALease` covers that.
+
 **Tests.** `UnreachableNodeTest.FirewallThatBlocksOnlyNewConnectionsRefusesALease` failed before. `RepeatedChecksOpenOneConnectionPerGatewayAndNode` bounds the cost.
 
 **Cost, counted.** One connection without a handshake per gateway and node for a lease request or check, and at most one in 10 s. The gateway's main thread opens it, which serves no client.

@@ -63,7 +63,7 @@ BlockedGroupCounts NodeWatcher::count_blocked_groups(bool includes_untested_node
   std::vector<bool> is_reachable(std::max(map->nodes.size(), nodes_.size()),
                                  includes_untested_nodes);
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
-    is_reachable[index] = !nodes_[index].is_unreachable && !nodes_[index].refuses_connections() &&
+    is_reachable[index] = !nodes_[index].is_unreachable &&
                           (includes_untested_nodes || nodes_[index].answered_ping_time);
   }
   BlockedGroupCounts counts;
@@ -239,6 +239,7 @@ ReportReachabilityRequest NodeWatcher::make_report() {
         state.awaits_connection) {
       report.unconfirmed_nodes.push_back(id);
     }
+    // A node that only refuses new connections blocks leases, but does not affect the readiness.
     if (state.is_unreachable || state.refuses_connections()) {
       report.silence_by_unreachable_node[id] =
           std::max(state.silence, state.connect_failure_duration);

@@ -154,6 +154,19 @@ TEST(UnreachableNodeTest, FirewallThatBlocksOnlyNewConnectionsRefusesALease) {
   EXPECT_FALSE(cluster.request_racks({"r07", "r08"}).refusal);
 }
 
+TEST(GatewayReadinessTest, GatewaysThatCanOpenNoConnectionStayReadyAndRefuseALease) {
+  GatewayLinkCluster cluster;
+  for (const Machine* gateway : cluster.get_gateways()) {
+    for (const Machine* node : cluster.get_nodes()) {
+      cluster.simulator.get_network().set_connects_blocked(gateway->address.host,
+                                                           node->address.host, true);
+    }
+  }
+  EXPECT_TRUE(cluster.check_racks({"r07", "r08"}).refusal);
+  EXPECT_FALSE(
+      cluster.wait_until([&] { return !cluster.is_ready(0) || !cluster.is_ready(1); }, 15s));
+}
+
 TEST(UnreachableNodeTest, RepeatedChecksOpenOneConnectionPerGatewayAndNode) {
   GatewayLinkCluster cluster;
   const SimulatedNetworkCounters& counters = cluster.simulator.get_network().get_counters();
