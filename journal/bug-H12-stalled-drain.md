@@ -27,9 +27,12 @@ From feature version 5, `MoveRedirector` gives such a slot another destination a
 | A command for one slot, instead of a new plan | A new plan can discard other copies, and would restart a rebalance that an operator cancels at that moment |
 | Only in the rack of the failed destination | The plan's spread over the racks stays as it is, whatever the order of the moves |
 | Only for drains | They empty a disk that may be failing. In other moves, another destination would spoil the balance that they are for |
-| A failed destination is not chosen again | The fault may be the source's, and each change discards a partial copy |
+| A destination is not chosen while it stalls, nor for `down_out_timeout` after it has lost a slot | The fault may be the source's, and each change discards a partial copy |
 | The deadline of a dead one is that of its urgent rebuild | It already allows for leases and for the outage of a rack |
 
 **Tests.** `StalledDrainTest`: the cases for a full, a cut-off and a dead destination failed before.
+
+**A regression.** A model-run reviewer cut the source off for 45 s, and the first version put 81 MiB on a node of 64 MiB, so the drain never ended. It had reused the rebuild planner, which ignores
+planned moves if they leave no room, because a rebuild cancels them. It also chose a node whose own copies had just begun to stall, and excluded the others for good. `RedirectedDrainTest` covers the room.
 
 **Cost and limit.** A destination that is down for 5 minutes without a lease loses its partial copy. If its rack has no other node with room, the drain still waits and `MOVE_STALLED` names the cause.

@@ -43,10 +43,11 @@ std::vector<PlannedMove> plan_rebalance(const ClusterMap& map, const PlannerLimi
 
 // Returns a new owner for as many of `shards` as possible, whose owners are lost. Each destination
 // is up, has no lease and holds no other slot of the group. Planned moves yield if they leave no
-// such node. A group gets more pieces in one rack than an even spread requires only if
-// `may_share_rack` is set; a rack counts until its nodes are removed. Earlier shards take
-// precedence. Repeated shards and those outside the map are skipped.
+// such node and `may_cancel_moves` is set. A group gets more pieces in one rack than an even spread
+// requires only if `may_share_rack` is set; a rack counts until its nodes are removed. Earlier
+// shards take precedence. Repeated shards and those outside the map are skipped.
 std::vector<PlannedMove> plan_rebuild(const ClusterMap& map, const std::vector<ShardId>& shards,
-                                      const PlannerLimits& limits, bool may_share_rack);
+                                      const PlannerLimits& limits, bool may_share_rack,
+                                      bool may_cancel_moves = true);
 
 }  // namespace dodeca

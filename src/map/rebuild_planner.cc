@@ -34,13 +34,13 @@ class RebuildPlanner {
   }
 
   // Returns kNoNode if no node qualifies.
-  NodeId assign_destination(ShardId shard) {
+  NodeId assign_destination(ShardId shard, bool may_cancel_moves) {
     PlacementGroup& group =
         changed_groups_.try_emplace(shard.group, map_.get_group(shard.group)).first->second;
     SlotAssignment& assignment = group.slots[shard.slot];
     if (assignment.owner != map_.get_slot(shard).owner) return kNoNode;
     NodeId destination = find_best_destination(group, shard, /*respects_moves=*/true);
-    if (destination == kNoNode) {
+    if (destination == kNoNode && may_cancel_moves) {
       // The rebuild cancels the moves that conflict with it.
       PlacementGroup unplanned_group = group;
       for (SlotAssignment& slot : unplanned_group.slots) slot.destination = kNoNode;
@@ -119,12 +119,13 @@ class RebuildPlanner {
 }  // namespace
 
 std::vector<PlannedMove> plan_rebuild(const ClusterMap& map, const std::vector<ShardId>& shards,
-                                      const PlannerLimits& limits, bool may_share_rack) {
+                                      const PlannerLimits& limits, bool may_share_rack,
+                                      bool may_cancel_moves) {
   RebuildPlanner planner(map, limits, may_share_rack);
   std::vector<PlannedMove> moves;
   for (const ShardId shard : shards) {
     if (!map.contains_shard(shard)) continue;
-    const NodeId destination = planner.assign_destination(shard);
+    const NodeId destination = planner.assign_destination(shard, may_cancel_moves);
     if (destination != kNoNode) moves.push_back({shard, map.get_slot(shard).owner, destination});
   }
   return moves;

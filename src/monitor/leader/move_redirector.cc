@@ -19,14 +19,15 @@ void MoveRedirector::append_commands(const std::function<PlannerLimits()>& get_l
   if (next_check_time_ <= context_.election_time + kCheckInterval ||
       map.header.rebalance_state != RebalanceState::kRunning) {
     stall_times_.clear();
-    failed_destinations_.clear();
+    exclusion_deadlines_.clear();
   }
   next_check_time_ = now + kCheckInterval;
   if (map.header.rebalance_state != RebalanceState::kRunning || !detector_.is_grace_period_over())
     return;
   for (const auto& [rack, shards] : find_stalled_moves()) {
     for (const auto& [shard, source, destination] :
-         plan_rebuild(make_planning_map(rack), shards, get_limits(), /*may_share_rack=*/false)) {
+         plan_rebuild(make_planning_map(rack), shards, get_limits(), /*may_share_rack=*/false,
+                      /*may_cancel_moves=*/false)) {
       if (has_role(map.get_group(shard.group), destination)) continue;
       const NodeId stalled_destination = map.get_slot(shard).destination;
       log_warning("moving group={} slot={} to node={}, because its copy to node={} has stalled",
@@ -59,8 +60,12 @@ std::map<std::string, std::vector<ShardId>> MoveRedirector::find_stalled_moves()
       stall_times_[copy] = entry != previous_stall_times.end() ? entry->second : now;
       deadline = stall_times_[copy] + context_.get_settings().urgent_down_out_timeout;
     }
-    if (now < deadline.value_or(kNoDeadline)) continue;
-    failed_destinations_.insert(slot.destination);
+    if (!deadline) continue;
+    TimePoint& exclusion_deadline = exclusion_deadlines_[slot.destination];
+    exclusion_deadline = std::max(exclusion_deadline, now + kCheckInterval);
+    if (now < *deadline) continue;
+    exclusion_deadline =
+        std::max(exclusion_deadline, now + context_.get_settings().down_out_timeout);
     shards_by_rack[map.get_node(slot.destination).rack].push_back(shard);
   }
   return shards_by_rack;
@@ -70,7 +75,10 @@ ClusterMap MoveRedirector::make_planning_map(const std::string& rack) const {
   ClusterMap map = context_.map;
   for (const NodeId id : get_node_ids(map)) {
     NodeInfo& node = map.get_node(id);
-    node.is_up &= node.rack == rack && !node.is_disk_full && !failed_destinations_.contains(id);
+    node.is_up &= node.rack == rack && !node.is_disk_full;
+  }
+  for (const auto& [id, deadline] : exclusion_deadlines_) {
+    if (context_.get_time() < deadline) map.get_node(id).is_up = false;
   }
   return map;
 }

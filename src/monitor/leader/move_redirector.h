@@ -17,7 +17,7 @@ class MoveRedirector {
                        std::vector<Command>& commands);
 
  private:
-  // Returns the shards by the rack of their destination, and records that one as failed.
+  // Returns the shards by the rack of their destination, and excludes the stalled destinations.
   std::map<std::string, std::vector<ShardId>> find_stalled_moves();
   // Returns a copy of the map in which only the possible destinations are up.
   ClusterMap make_planning_map(const std::string& rack) const;
@@ -27,8 +27,9 @@ class MoveRedirector {
   TimePoint next_check_time_;
   // Of the copies that failed at every check since then, by shard and destination.
   std::map<std::pair<ShardId, NodeId>, TimePoint> stall_times_;
-  // Of this rebalance. Each redirection discards a copy, and the fault may be the source's.
-  NodeSet failed_destinations_;
+  // Until when a destination whose copy has stalled receives no redirected move. Each redirection
+  // discards a copy, and the fault may be the source's.
+  std::map<NodeId, TimePoint> exclusion_deadlines_;
 };
 
 }  // namespace dodeca

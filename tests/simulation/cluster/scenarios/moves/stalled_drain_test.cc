@@ -78,6 +78,31 @@ TEST_F(StalledDrainTest, FaultOfTheSourceTriesEachDestinationOnce) {
   EXPECT_FALSE(wait_for_new_destination(6 * kStallTimeout));
 }
 
+// Each of the three destinations has room for about 10 of the 16 slots.
+TEST(RedirectedDrainTest, NoNodeReceivesMoreSlotsThanItCanHold) {
+  ScriptedCluster cluster({.group_count = 16, .settings = {{"urgent_down_out_timeout", "10s"}}});
+  for (int index = 0; index < 128; ++index)
+    ASSERT_TRUE(cluster.put_object(std::to_string(index), 1 << 20));
+  Machine& source = *cluster.get_nodes()[6];
+  MachineList destinations;
+  for (int count = 0; count < 3; ++count) {
+    Machine& node = *destinations.emplace_back(&cluster.add_node(source.rack));
+    cluster.crash_machine(node, CrashMode::kKill);
+    node.capacity_bytes = 12 << 20;
+    cluster.start_machine(node);
+  }
+  cluster.simulator.run_for(10s);
+  const auto partition = cluster.add_partition({{&source}, {destinations[0], destinations[1]}});
+  ASSERT_TRUE(cluster.call_leader(ThrottleRebalanceRequest{100 << 10}));
+  ASSERT_TRUE(cluster.change_node(NodeAction::kDrain, source));
+  cluster.simulator.run_for(1min);
+  ASSERT_TRUE(cluster.call_leader(ThrottleRebalanceRequest{RebalanceStatus::kUnlimitedRate}));
+  cluster.remove_partition(partition);
+  EXPECT_TRUE(cluster.wait_until(
+      [&] { return cluster.get_map().header.rebalance_state == RebalanceState::kIdle; }, 1min));
+  EXPECT_EQ(cluster.get_health_check("DISK_FULL").message, "");
+}
+
 class StalledDrainBeforeUpgradeTest : public StalledDrainTest {
  protected:
   StalledDrainBeforeUpgradeTest() : StalledDrainTest(kFeatureVersion4) {}
