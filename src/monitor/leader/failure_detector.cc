@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "map/id_ranges.h"
+#include "monitor/leader/slow_members.h"
 #include "monitor/state/command_handlers.h"
 
 namespace dodeca {
@@ -94,6 +95,19 @@ NodeSet FailureDetector::find_unconfirmed_nodes(TimePoint min_probe_time,
     if (node.is_up && (observation == nullptr || !is_confirmed(node, *observation)))
       nodes.insert(id);
   }
+  nodes.merge(find_nodes_with_saturated_links());
+  return nodes;
+}
+
+// Such a node cannot fetch the writes that it misses, and a barrier would make writers wait for it.
+NodeSet FailureDetector::find_nodes_with_saturated_links() const {
+  NodeSet nodes;
+  for (const auto& [id, time] : slow_report_times_) {
+    if (is_slow(id)) nodes.insert(id);
+  }
+  const SymptomMap symptoms = nodes.empty() ? SymptomMap() : find_slow_nodes(context_);
+  std::erase_if(
+      nodes, [&](NodeId id) { return !has_slow_link(symptoms, context_.map.get_node(id).name); });
   return nodes;
 }
 

@@ -37,7 +37,8 @@ class FailureDetector {
   // Returns NodeInfo::is_up, corrected for a leader that may not mark nodes down yet.
   bool is_node_up(NodeId node) const;
   // Returns the nodes that the map shows as up, but that have not reported as serving since
-  // `min_heartbeat_time`, or not the result of a write probe that ended after `min_probe_time`.
+  // `min_heartbeat_time`, or not the result of a write probe that ended after `min_probe_time`,
+  // or that miss writes because of a slow link.
   NodeSet find_unconfirmed_nodes(TimePoint min_probe_time, TimePoint min_heartbeat_time) const;
   // Returns the usage of the last heartbeat, or else the committed one.
   NodeUsage get_usage(NodeId node) const;
@@ -85,6 +86,7 @@ class FailureDetector {
   };
 
   const Observation* find_observation(NodeId node) const;
+  NodeSet find_nodes_with_saturated_links() const;
   bool has_run_steadily(NodeId node) const;
   bool is_restarting_repeatedly(NodeId node) const;
   bool is_alive(NodeId node) const;

@@ -13,11 +13,12 @@ struct Symptom {
   std::string_view format;
 };
 
+constexpr std::string_view kRoundTripFormat = "round trips take {}";
 // A pause also lengthens the other delays, so only a member's first symptom is named.
 constexpr Symptom kSymptoms[] = {
     {&MemberDelays::pause_per_second, "does not run for {} per second"},
     {&MemberDelays::sync, "syncs take {}"},
-    {&MemberDelays::round_trip, "round trips take {}"}};
+    {&MemberDelays::round_trip, kRoundTripFormat}};
 
 void add_delays(const LeaderContext& context, std::string_view kind, const std::string& name,
                 std::map<std::string, MemberDelays>& delays_by_name) {
@@ -66,6 +67,12 @@ SymptomMap find_slow_monitors(const LeaderContext& context) {
 bool can_judge_round_trips(const LeaderContext& context, Duration pause_per_second) {
   return context.get_time() >= context.election_time + DelayMeter::kMeasurementDuration &&
          pause_per_second + DelayMeter::kTimerInterval < kSlowMemberDelays.round_trip;
+}
+
+bool has_slow_link(const SymptomMap& symptoms, const std::string& name) {
+  const auto entry = symptoms.find(name);
+  return entry != symptoms.end() &&
+         entry->second.starts_with(kRoundTripFormat.substr(0, kRoundTripFormat.find('{')));
 }
 
 std::vector<std::string> format_symptoms(const SymptomMap& symptoms) {

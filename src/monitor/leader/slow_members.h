@@ -21,6 +21,9 @@ SymptomMap find_slow_monitors(const LeaderContext& context);
 // include pauses of this leader, or of the previous one.
 bool can_judge_round_trips(const LeaderContext& context, Duration pause_per_second);
 
+// Returns whether the member `name` has long round trips, and no other symptom.
+bool has_slow_link(const SymptomMap& symptoms, const std::string& name);
+
 // Returns "NAME (SYMPTOM)" for each member.
 std::vector<std::string> format_symptoms(const SymptomMap& symptoms);
 
