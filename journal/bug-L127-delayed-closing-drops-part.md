@@ -16,3 +16,7 @@ until its last part is older than the error of those clocks.
 
 **100 ms were not enough.** A model-run review put 4 owners 120 ms away, and one other clock 10 minutes behind. That clock was then the lowest median of 8 samples, and 15 of 15 completions got 503.
 With fewer than 10 samples, a second round now waits for 10, as the ballot does. `OneSlowClockBesideDistantOwnersRefusesOnlyAnEarlierRequest` failed before.
+
+**A preempted abort skipped the check.** It checked only before its first proposal. A model-run tester cut its gateway off for 1 s, and 32 of 93 acknowledged parts were dropped. Each proposal is now checked,
+which left 18. The writer of a part also took a chosen abort without its commit for none, and now closes the upload.
+The test is `AbortThatAPartHasPreemptedKeepsIt`.

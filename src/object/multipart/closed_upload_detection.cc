@@ -48,7 +48,8 @@ class ClosedUploadDetector {
     kNone,       // No completion precedes the present version of the object.
     kPending,    // Likewise, but one may be proposed that follows it, or that adds a version.
     kUndecided,  // That depends on the value which an unfinished ballot chooses.
-    kEffective,  // A completion is chosen, and its version is stored or was replaced.
+    kEffective,  // A completion is chosen, and its version is stored or was replaced. Or an abort
+                 // is chosen.
   };
   using enum CompletionState;
 
@@ -66,8 +67,10 @@ class ClosedUploadDetector {
     if (*state != kEffective) co_return false;
     // A running checkpoint may have passed the acceptance before it was covered. Without a write
     // quorum this commit fails, and so does the checkpoint, which needs all owners.
-    std::ignore = co_await registers_.commit_record(make_upload_tombstone(
-        **upload, draw_write_id(runtime_), context_.connection.get_map()->epoch));
+    WriteRecord tombstone = make_upload_tombstone(**upload, draw_write_id(runtime_),
+                                                  context_.connection.get_map()->epoch);
+    if (is_aborted_) mark_as_abort(tombstone);
+    std::ignore = co_await registers_.commit_record(std::move(tombstone));
     co_return true;
   }
 
@@ -120,6 +123,13 @@ class ClosedUploadDetector {
     DODECA_CO_RETURN_IF_ERROR(value);
     const std::optional<WriteRecord>& write = value->first.last_write;
     acceptance_tag_ = value->second;
+    const std::optional<UploadId>& aborted_id = value->first.aborted_upload;
+    // The abort would drop the written part.
+    is_aborted_ = aborted_id == upload_id && policy_ == PendingCompletionPolicy::kFinish;
+    if (is_aborted_) {
+      DODECA_CO_RETURN_IF_ERROR(co_await read_ballot());
+      co_return ballot_ > acceptance_tag_ ? kUndecided : kEffective;
+    }
     const auto accepted_id = write ? write->version->attributes.upload_id : std::nullopt;
     if (accepted_id == upload_id) accepted_blobs_ = write->blobs;
 
@@ -141,8 +151,9 @@ class ClosedUploadDetector {
     }
     DODECA_CO_RETURN_IF_ERROR(co_await read_ballot());
     choice_tracker_.add_reads(value->first, acceptance_tag_, ballot_, previous_object_id);
-    if (acceptance_tag_ >= ballot_)
-      context_.accepted_uploads.put_value(acceptance_tag_.write_id) = accepted_id;
+    if (acceptance_tag_ >= ballot_ && !(aborted_id && accepted_id))
+      context_.accepted_uploads.put_value(acceptance_tag_.write_id) =
+          aborted_id ? aborted_id : accepted_id;
     // Each later completion follows the object and the parts that its ballot reads.
     if (accepted_id != upload_id && choice_tracker_.has_choice()) co_return kNone;
     if (ballot_ > acceptance_tag_) co_return kUndecided;
@@ -190,6 +201,7 @@ class ClosedUploadDetector {
   // From the last reads.
   WriteId object_id_;
   std::vector<BlobReference> accepted_blobs_;  // Of a completion of this upload.
+  bool is_aborted_ = false;                    // Only for PendingCompletionPolicy::kFinish.
   Tag ballot_;
   Tag acceptance_tag_;
 };

@@ -27,9 +27,7 @@ class AbortCommand final : public KeyCommand {
   }
 
   Task<Status> extend_value(Proposer& proposer) override {
-    // The error promises that the abort has no effect.
-    if (!has_proposed_)
-      DODECA_CO_RETURN_IF_ERROR(co_await check_no_later_part(proposer, upload_id_));
+    DODECA_CO_RETURN_IF_ERROR(co_await check_no_later_part(proposer, upload_id_));
     proposer.paxos.set_aborted_upload(upload_id_);
     has_proposed_ = true;
     co_return Status{};
@@ -40,6 +38,9 @@ class AbortCommand final : public KeyCommand {
     Status status = co_await run_key_command(proposer, *this);
     if (has_error_code(status, ErrorCode::kNotFound) && has_proposed_)
       status = co_await check_closed_by_abort(proposer);
+    // kSuperseded would promise that the abort has no effect.
+    if (has_error_code(status, ErrorCode::kSuperseded) && has_proposed_)
+      co_return make_error(ErrorCode::kUnavailable, "{}", status.error().message);
     DODECA_CO_RETURN_IF_ERROR(status);
     DODECA_CO_RETURN_IF_ERROR(co_await proposer.registers.commit_record(tombstone_));
     co_return Status{};

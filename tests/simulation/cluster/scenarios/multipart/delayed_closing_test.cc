@@ -45,6 +45,37 @@ TEST_P(DelayedClosingTest, KeepsALaterPart) {
   EXPECT_TRUE(close_upload(upload, late_time));
 }
 
+Task<> run_abort(Machine& gateway, ObjectKey upload, bool& has_finished) {
+  TestRequester requester(gateway.process->get_time());
+  std::ignore = co_await abort_upload(*gateway.client, std::move(upload), &requester);
+  has_finished = true;
+}
+
+TEST_P(DelayedClosingTest, AbortThatAPartHasPreemptedKeepsIt) {
+  if (GetParam()) return;
+  cluster_.simulator.run_for(5s);
+  ObjectClient& client = *machine_.client;
+  Machine& gateway = *cluster_.get_gateways()[0];
+  bool is_running = true;
+  for (Duration delay = 0s; is_running; delay += 200us) {
+    const ObjectKey key = cluster_.make_key(std::to_string(delay / 1us));
+    const ObjectKey upload = make_upload_key(key, run_task(client.create_upload(key, {})).value());
+    bool has_finished = false;
+    gateway.process->spawn(run_abort(gateway, upload, has_finished));
+    cluster_.simulator.run_for(delay);
+    is_running = !has_finished;
+    const auto partition = cluster_.add_partition({{&gateway}, cluster_.get_nodes()});
+    cluster_.simulator.run_for(600ms);
+    const bool is_acknowledged =
+        run_task(write_part(client, make_part_key(upload, 1), 1, 1000)) &&
+        run_task(check_upload_incomplete(client, upload, PendingCompletionPolicy::kFinish));
+    cluster_.remove_partition(partition);
+    ASSERT_TRUE(cluster_.wait_until([&] { return has_finished; }, 60s));
+    if (is_acknowledged)
+      EXPECT_TRUE(run_task(read_open_upload(client, upload, {}))) << "delay_us=" << delay / 1us;
+  }
+}
+
 TEST_P(DelayedClosingTest, KeepsALaterPartOfAGatewayThatFollowsTheSlowHalfOfTheClocks) {
   Machine& slow_gateway = *cluster_.get_gateways()[0];
   const auto write_next_part = [&](const ObjectKey& upload, std::uint32_t number) {
