@@ -11,6 +11,7 @@ A write is refused if another one arrives 250 ms after it and still gets its tic
 | A tag change that had waited for a PUT found the later removal of that version in its queue | Such a removal counts as no arrival, because nothing can undo it |
 
 The first fix alone left the other two refusals, and a read that only omits the refresh still waited 550 ms for its write-back.
+It also made a change that object lock refuses count as a later write, which a model-run review found; `IsNotRefusedAfterAChangeThatObjectLockHasRefused` shows that.
 
 **Test.** `ContendedKeyTest.RefusesNoRevisionBesideRemovalsOnSlowDisks`.
 

@@ -25,7 +25,7 @@ by the age of the socket's last byte before that read, or for a request that inp
 | Date every pipelined request from the last empty socket | A client that pipelines writes of one key faster than they are served would get 503 without a stall |
 
 **Cost, counted.** Two clock readings per poll, one system call per HTTP connection, and two after a stall. After a stall, which includes a wait for buffers, a large or pipelined write gets 503 if its key
-was written within that interval, also by the same pipeline. ffmpeg is exempt, because it repeats no refused write. Only the longest stall of a body counts.
+was written within that interval by another connection. Only the longest stall of a body counts.
 
 ## Arrivals that the leader did not know
 
@@ -45,6 +45,20 @@ that leader, and so does a DeleteBucket once it has marked the bucket. The recor
 **Tests.** The three tests with `look_new` or `later_creation` in `test_abandoned_requests.py`, and in `DelayedBucketChangeTest`: `DoesNotUndoAChangeThatThePreviousLeaderHasAdmitted` and
 `DeletionIsRefusedOnlyAfterALaterCreationOfTheExistingBucket`.
 
+## Held uploads that close
+
+A model-run tester showed that the exemptions went further than the argument below.
+
+| Symptom | Fix | Test |
+|---|---|---|
+| An upload of ffmpeg beyond a paused gateway's socket undid a later write: 8 of 8 | It counts from the start of its wait | `test_uploads_of_ffmpeg_in_a_paused_gateway_do_not_refuse_the_last` covers the next paragraph |
+| So did one whose packets were lost after the handshake: 8 of 8 | The first upload of a connection is cancelled if its key was written 250 ms after it may have been sent | `ClosedUploadTest.ThatWasHeldUndoesNoLaterWriteWhoeverSentEither` |
+| A held presigned upload undid a later upload that had also closed | That one stores when it may have been sent | The same |
+
+The first fix at first only judged the upload from that start, and recorded it by its end. A model-run review showed that of three uploads in one pause, the first then refused the others, for 23 of 24 keys. The owners now record the start too.
+
+A lost last ACK of the handshake still hides the delay. The socket's count of retransmissions would show it, which was not tried.
+
 ## Two cases without a fix
 
 In each, a PUT is acknowledged at second 2. At second 4, a new connection delivers a presigned upload of that key and its close. The gateways get the same bytes at the same times in both executions of a row.
@@ -54,5 +68,5 @@ In each, a PUT is acknowledged at second 2. At second 4, a new connection delive
 | Dated second 4 | The client signs and sends it at second 4, and reads no response | The signer's clock is 4 s ahead. The client sent it at second 0, and a proxy held it |
 | Of ffmpeg, dated second 0 | ffmpeg starts at second 4, with a URL from before a placeholder's PUT | It ran at second 0, and a proxy held it |
 
-No durable state separates them, and no probe, because the client has left in both. The default stores the upload. That loses nothing in the left column, which is plain use, and needs a proxy's fault, and in the first row also
+No durable state separates them, and no probe, because the client has left in both. The default stores the upload. That is a choice: it loses nothing in the left column, which is plain use, and needs a held connection, and in the first row also
 a wrong clock, to lose anything. Allowing for 15 minutes of skew would instead drop every such overwrite of a recent key, unseen by its client. With versioning, the PUT remains as a version.

@@ -30,15 +30,32 @@ The stop closed the idle connection. After its next upload, ffmpeg read the prev
 A stop now only ends the output of such a connection, and serves it until the client closes. `StopServesAnIdleClientUntilItCloses` fails without that.
 A stream so delays a stop by up to two segments, and a silent client by the idle timeout of 120 s. By reading, that timeout loses an upload in the same way if two are over 120 s apart.
 
-## Still open: uploads on separate connections
+## Uploads on separate connections
 
-Without `-http_persistent`, ffmpeg sends each revision of a playlist on a new connection, a few milliseconds apart. With gateways that are suspended for up to 40 ms, an earlier one replaced the last in 40 of 150 runs.
-`UnawaitedWriteTest` is an expected failure.
+Without `-http_persistent`, ffmpeg sends each revision of a playlist on a new connection, a few milliseconds apart, and an earlier one could replace the last.
 
-No gateway can exclude this. The client waits for nothing that a gateway does, so a proxy or one lost packet can deliver the second connection first. The gateways then get the same bytes at the same times as from a client
-that sent them in that order. Two ways to make it rarer were considered, and neither was built:
+**Fix.** The gateway takes the kernel's timestamp of the connection's first byte, and converts it to the clock of the key's first owner by up to 4 round trips, which gives an interval. The upload stores that, and is a conditional
+write that fails if the stored playlist's interval is certainly later. It then gets 400, because a proxy could repeat a 503. This applies to keys that end in `.m3u8` or `.mpd`, from feature version 5.
 
-| Order such writes by | Why not |
+| Streams of 150 with an outdated playlist, in one run on a machine with a load of 50 | Before | After |
+|---|---|---|
+| One gateway | 38 | 0 |
+| One gateway that is suspended for up to 40 ms | 7 | 1 |
+| Two behind HAProxy | 19 | 5 |
+| The same, suspended | 12 | 5 |
+
+An earlier run of the last row, at a load of 80, showed almost no gain: 11 and 9.
+
+| Rejected by reasoning | Why |
 |---|---|
-| The kernels' receive timestamps, stored with the version | The clocks of two gateways can differ by more than the gap, which would reverse uploads that keep their order today |
+| Compare the gateways' own timestamps | Their clocks can differ by more than the gap, which would reverse uploads that keep their order today |
 | The arrival times that the owners compute, without the tolerance of 250 ms | They have errors of 10 ms, and more if a gateway is suspended before it sends. A wrong verdict would refuse the last upload |
+| The order of one gateway's `accept` calls | Each thread has its own listening socket |
+| Check the stored time before an unconditional commit | The later revision may be only staged |
+
+**Cost, counted.** One system call per HTTP connection, and the kernel of a gateway's host dates every packet. A playlist takes the rounds of a conditional write, and one to 4 more round trips.
+
+**Test.** `test_playlist_in_a_paused_gateway_does_not_replace_a_later_one`.
+
+**Still open.** No gateway can exclude it: the client waits for nothing that a gateway does, so a proxy or one lost packet can deliver the second connection first. The order of arrival then refuses the last revision.
+Intervals that overlap decide nothing, and other keys keep the tolerance of 250 ms, for which `UnawaitedWriteTest` is the expected failure.

@@ -26,6 +26,7 @@ because a commit replaces its stage. It has no removals; only the simulator chec
 ## Wrong guesses
 
 - A revision first compared the head with the versions inside its ballot. That read found its own version disputed, and the settlement preempted the ballot, 64 times. It now compares after it has taken its ticket.
+- A PUT counted as stalled while it stored its raised ticket. With syncs of 700 ms, a tag change so refused 25 of 96 PUTs, which a model-run review found. It now sends queries meanwhile.
 - A link that voids each uncovered ticket at once would refuse a PUT that is merely slower than a later one and its removal. It waits for a ticket of the last 3 s.
 
 ## Cost

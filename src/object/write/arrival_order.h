@@ -31,7 +31,7 @@ class ArrivalOrder {
   // For an ordered write that must read before its stage. From feature version 5, it fixes the
   // ticket, so that no later write passes meanwhile. It waits for those that replace the head.
   Task<Status> take_ticket(ObjectKey key);
-  // The write counts as running during `step`, which must not stage or commit it.
+  // The write counts as running during `step`, which must not stage or commit its record.
   template <class T>
   Task<T> run_in_queue(Task<T> step) {
     TaskScope scope;

@@ -89,8 +89,8 @@ Task<Status> TwoRoundWrite::store_ticket(const GroupRoute& route) {
                     .ticket = get_history_id(version_.tag, {})});
   }
   RecordTransfer transfer(connection_, /*may_be_stored=*/true);
-  DODECA_CO_RETURN_IF_ERROR(
-      co_await run_stage_round(connection_, route, transfer, {.record = *ticket_record_}));
+  DODECA_CO_RETURN_IF_ERROR(co_await arrival_order_.run_in_queue(
+      run_stage_round(connection_, route, transfer, {.record = *ticket_record_})));
   is_ticket_record_stored_ = true;
   // An ordered write that has listed the tickets meanwhile has entered the queue before this query.
   co_return co_await arrival_order_.run_query();

@@ -1,5 +1,6 @@
 #include "s3/abandonment/write_requester.h"
 
+#include "http/text.h"
 #include "s3/abandonment/age_sample.h"
 #include "s3/abandonment/client_profile.h"
 
@@ -34,11 +35,17 @@ void WriteRequester::begin_write(const Authorization& authorization, bool writes
 }
 
 void WriteRequester::begin_upload(const ObjectKey& key) {
-  if (is_presigned_) upload_key_ = std::make_unique<ObjectKey>(key);
+  if (is_presigned_ || closes_after_request()) upload_key_ = std::make_unique<ObjectKey>(key);
 }
 
 void WriteRequester::amend_attributes(ObjectAttributes& attributes) const {
-  if (upload_key_ && exchange_.detect_hang_up()) attributes.metadata[kUnacknowledgedField] = "1";
+  if (!upload_key_ || !(closes_after_request() || exchange_.detect_hang_up())) return;
+  attributes.metadata[kUnacknowledgedField] =
+      std::to_string(estimate_min_send_time().time_since_epoch() / 1ms);
+}
+
+bool WriteRequester::closes_after_request() const {
+  return find_client_profile(request_).closes_after_request;
 }
 
 // The result before the end of the body only saves work.
@@ -46,7 +53,7 @@ bool WriteRequester::detect_close() const {
   const bool is_closed = arrival_
                              ? exchange_.detect_hang_up()
                              : !is_presigned_ && exchange_.get_hang_up_age() > kHalfCloseTimeout;
-  return is_closed && !find_client_profile(request_).closes_after_request;
+  return is_closed && !closes_after_request();
 }
 
 Status WriteRequester::check_connection() const {
@@ -74,10 +81,13 @@ Task<Status> WriteRequester::finish_request() {
   arrival_ = {now - std::max(age - kInputAgeResolution, Duration()),
               now - std::max(age - kMaxInputAgeError, Duration())};
   arrival_->max_read_delay = exchange_.get_max_read_delay();
+  // Such a client repeats no write, so its earlier ones must not look later than this one.
+  if (arrival_->max_read_delay > 0s && closes_after_request())
+    arrival_->estimated_time -= std::exchange(arrival_->max_read_delay, {});
   arrival_->connection_id = exchange_.get_connection_id();
   DODECA_CO_RETURN_IF_ERROR(check_connection());
-  if (co_await exchange_.wait_for_hang_up(get_header_age(),
-                                          upload_key_ ? kMinUploadCloseDelay : Duration())) {
+  if (co_await exchange_.wait_for_hang_up(
+          get_header_age(), upload_key_ && is_presigned_ ? kMinUploadCloseDelay : Duration())) {
     DODECA_CO_RETURN_IF_ERROR(check_connection());
   }
   is_closed_on_arrival_ = upload_key_ && exchange_.detect_hang_up();
@@ -100,6 +110,10 @@ Task<Status> WriteRequester::check_cancellation() {
   if (detect_close()) {
     if (!upload_key_) co_return make_close_error();
     DODECA_CO_RETURN_IF_ERROR(co_await check_closed_upload());
+  } else if (is_closed_on_arrival_ && exchange_.is_first_request() &&
+             exchange_.estimate_min_send_time() + kMaxPromptWriteAge < arrival_->estimated_time) {
+    // The silence before a further request of such a client is no sign of a delay.
+    DODECA_CO_RETURN_IF_ERROR(co_await check_closed_upload());
   }
   if (!attempt_tracker_.has_attempt()) co_return {};
   co_return co_await attempt_tracker_.check_later_attempts(
@@ -114,10 +128,14 @@ Task<Status> WriteRequester::check_closed_upload() {
   DODECA_CO_RETURN_IF_ERROR(version);
   if (!*version) co_return {};
   const ObjectAttributes& attributes = (*version)->attributes;
-  if (attributes.metadata.contains(kUnacknowledgedField) ||
-      is_before_upload(attributes.modification_time)) {
-    co_return {};
+  const auto field = attributes.metadata.find(kUnacknowledgedField);
+  bool is_earlier = is_before_upload(attributes.modification_time);
+  if (field != attributes.metadata.end()) {
+    const WallTime max_time = estimate_min_send_time() + kMaxPromptWriteAge;
+    is_earlier |= std::cmp_less_equal(parse_unsigned(field->second).value_or(0),
+                                      max_time.time_since_epoch() / 1ms);
   }
+  if (is_earlier) co_return {};
   co_return make_close_error();
 }
 
@@ -126,13 +144,19 @@ bool WriteRequester::is_before_upload(WallTime version_date) const {
   // The client was still connected at the arrival.
   if (!is_closed_on_arrival_)
     return version_date <= convert_to_wall_time(get_arrival().estimated_time);
-  const WallTime min_send_time = convert_to_wall_time(exchange_.estimate_min_send_time());
+  const WallTime min_send_time = estimate_min_send_time();
+  // Its URL may be older than a placeholder, and it repeats no upload.
+  if (closes_after_request()) return version_date <= min_send_time + kMaxPromptWriteAge;
   if (version_date < min_send_time - kMaxUploadDelay) return true;
   if (!signing_time_ || *signing_time_ > convert_to_wall_time(start_time_) + kMaxSignerSkew)
     return false;
   // The signer's clock may still be ahead, by less than the delay of the request.
   return truncate_to_seconds(version_date) <=
          std::min(*signing_time_, truncate_to_seconds(min_send_time));
+}
+
+WallTime WriteRequester::estimate_min_send_time() const {
+  return convert_to_wall_time(exchange_.estimate_min_send_time());
 }
 
 WallTime WriteRequester::convert_to_wall_time(TimePoint time) const {

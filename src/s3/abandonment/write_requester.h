@@ -24,8 +24,8 @@ class WriteRequester final : public Requester {
   // Call once the name of the bucket is resolved.
   void set_bucket(BucketId bucket) { bucket_ = bucket; }
   AttemptTracker& get_attempt_tracker() { return attempt_tracker_; }
-  // Declares that the body is the content of `key`. If the request is presigned, a close after the
-  // body then cancels it only if it might undo an acknowledged write.
+  // Declares that the body is the content of `key`. If the request is presigned or from ffmpeg, a
+  // close after the body then cancels it only if it might undo an acknowledged write.
   void begin_upload(const ObjectKey& key);
 
   // Fails for a write whose client has closed the connection.
@@ -40,11 +40,13 @@ class WriteRequester final : public Requester {
   void amend_attributes(ObjectAttributes& attributes) const override;
 
  private:
+  bool closes_after_request() const;
   bool detect_close() const;
   Status check_bucket_precedes_request();
   std::optional<Duration> get_header_age() const;
   Task<Status> check_closed_upload();
   bool is_before_upload(WallTime version_date) const;
+  WallTime estimate_min_send_time() const;
   WallTime convert_to_wall_time(TimePoint time) const;
 
   Runtime& runtime_;

@@ -86,6 +86,17 @@ TEST_F(KeyHistoryTableTest, IdleTimeOmitsTheWritesThatHaveSeenTheTicket) {
   EXPECT_EQ(query_state(stage).ticket_number, first_state.ticket_number);
 }
 
+TEST_F(KeyHistoryTableTest, WriteFromBeforeTheUpgradeChangesToTheOrderOfTickets) {
+  PutWriteRequest old_stage = make_stage(2, object_, 1s, /*is_ordered=*/true);
+  old_stage.queue_entry->is_queued_by_ticket = false;
+  stage_write(old_stage);
+  const PutWriteRequest stage = make_stage(1, object_, {}, /*is_ordered=*/true);
+  EXPECT_EQ(stage_write(stage).queue_state.value().predecessor_count, 1);
+  old_stage.queue_entry->is_queued_by_ticket = true;
+  EXPECT_EQ(query_state(old_stage).predecessor_count, 1);
+  EXPECT_EQ(query_state(stage).predecessor_count, 0);
+}
+
 // The unconditional predecessors run concurrently, and so count as one.
 TEST_F(KeyHistoryTableTest, UnconditionalWriteWaitsOnlyForOrderedOnes) {
   stage_write(make_stage(1, object_));

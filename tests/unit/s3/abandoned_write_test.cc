@@ -457,6 +457,26 @@ TEST_F(ClosedUploadTest, DoesNotUndoAWriteFromAfterItWasSentWhateverItsSignature
   EXPECT_EQ(get_content("a"), "newer");
 }
 
+TEST_F(ClosedUploadTest, ThatWasHeldUndoesNoLaterWriteWhoeverSentEither) {
+  const std::string header = presign_upload();
+  for (const std::string agent : {"", "user-agent: Lavf/59.27.100\r\n"}) {
+    for (const bool is_later_write_closed : {false, true}) {
+      std::optional<TestConnection> connection(open_connection());
+      simulator_.run_for(2s);
+      if (is_later_write_closed) {
+        ASSERT_EQ(upload_and_close(presign_upload(), "newer"), "newer");
+      } else {
+        put_object("a", "newer");
+      }
+      simulator_.run_for(2s);
+      ASSERT_TRUE(connection->send_bytes(header + agent + "content-length: 5\r\n\r\nolder"));
+      connection.reset();
+      simulator_.run_for(2s);
+      EXPECT_EQ(get_content("a"), "newer") << agent << is_later_write_closed;
+    }
+  }
+}
+
 // The limit in docs/guarantees.md: a signer with a correct clock and a prompt client send the same
 // bytes.
 TEST_F(ClosedUploadTest, ThatIsHeldBeyondTheSkewOfItsSignerCountsAsNew) {

@@ -519,16 +519,15 @@ TEST_F(DelayedWriteTest, DoesNotUndoAForgottenRemovalOfAnAbsentNullVersion) {
 
 class ContendedKeyTest : public DelayedWriteTest {
  protected:
-  static constexpr int kWriterCount = 112;
-
-  // Runs kWriterCount writers for 5 s, without a fault. `get_kind` takes the index of a writer.
-  void run_writers(const std::function<Kind(int)>& get_kind) {
-    for (int index = 0; index < kWriterCount; ++index) {
+  // Runs the writers for `duration`, without a fault. `get_kind` takes the index of a writer.
+  void run_writers(const std::function<Kind(int)>& get_kind, int writer_count = 112,
+                   Duration duration = 5s) {
+    for (int index = 0; index < writer_count; ++index) {
       Machine& gateway = *cluster_.get_gateways()[index % 2];
       gateway.process->spawn(
-          write_until(gateway, get_kind(index), gateway.process->get_time() + 5s));
+          write_until(gateway, get_kind(index), gateway.process->get_time() + duration));
     }
-    ASSERT_TRUE(cluster_.wait_until([&] { return finished_count_ == kWriterCount; }, 60s));
+    ASSERT_TRUE(cluster_.wait_until([&] { return finished_count_ == writer_count; }, 60s));
   }
   Task<> write_until(Machine& gateway, Kind kind, TimePoint end_time) {
     while (gateway.process->get_time() < end_time) {
@@ -620,6 +619,32 @@ TEST_F(ContendedKeyTest, RefusesNoRevisionBesideRemovalsOnSlowDisks) {
     }
   }
   EXPECT_THAT(error_counts_, testing::IsEmpty());
+}
+
+TEST_F(ContendedKeyTest, RefusesNoPutThatStoresARaisedTicketOnSlowDisks) {
+  set_versioning(true);
+  for (Machine* node : cluster_.get_nodes()) node->disk->get_options().latency = {300ms, 400ms};
+  run_writers([](int index) { return index == 8 ? Kind::kRevision : Kind::kPut; }, 9);
+  EXPECT_THAT(error_counts_, testing::IsEmpty());
+}
+
+TEST_F(DelayedWriteTest, DISABLED_IsNotRefusedAfterAChangeThatObjectLockHasRefused) {
+  const DefaultRetention retention{RetentionMode::kCompliance, 2};
+  ASSERT_TRUE(run_task(versions_.set_versioning({cluster_.get_bucket(), true, retention})));
+  cluster_.simulator.run_for(5s);
+  create_target();
+  receive_request();
+  cluster_.simulator.run_for(1s);
+  const auto remove_lock = [](ObjectAttributes& attributes) {
+    attributes.lock = {};
+    return true;
+  };
+  TestRequester requester(operator_.process->get_time());
+  ASSERT_TRUE(has_error_code(
+      run_task(versions_.revise_version(target_.key, remove_lock, {.requester = &requester})),
+      ErrorCode::kPermissionDenied));
+  cluster_.simulator.run_for(100ms);
+  EXPECT_TRUE(run_delayed_write(Kind::kPut));
 }
 
 TEST_F(ContendedKeyTest, RefusesNoPutOnSlowDisks) {
