@@ -20,6 +20,10 @@ constexpr std::uint64_t kMaxSuccessorCount = std::uint64_t{1} << 32;
 // Each further attempt follows a write that has replaced the selected version.
 constexpr int kMaxRevisionAttemptCount = 32;
 
+bool may_take_effect(const Error& error) {
+  return !is_rejection(error) && error.code != ErrorCode::kPermissionDenied;
+}
+
 // Gives the write of an operator's command a position in the queue of its key.
 class OperatorRequester final : public Requester {
  public:
@@ -229,7 +233,7 @@ Task<Result<std::optional<Version>>> VersionClient::remove_version(ObjectKey key
     if (!status) removed = Failure(status.error());
   }
   const bool is_absent = ticket_status && has_error_code(removed, ErrorCode::kNotFound);
-  if (!removed) order.leave_queue(is_absent || !is_rejection(removed.error()));
+  if (!removed) order.leave_queue(is_absent || may_take_effect(removed.error()));
   if (!is_absent) DODECA_CO_RETURN_IF_ERROR(removed);
   if (!options.defers_refresh) DODECA_CO_RETURN_IF_ERROR(co_await refresh_head(std::move(key)));
   co_return removed ? std::optional(std::move(*removed)) : std::nullopt;
@@ -260,7 +264,7 @@ Task<Result<Version>> VersionClient::revise_version(ObjectKey key, AttributeUpda
   ArrivalOrder order(context_.connection, options.requester,
                      {.is_ordered = true, .selects_latest_version = key.kind == KeyKind::kObject});
   Result<Version> version = co_await write_revision(key, std::move(update), options, order);
-  if (!version) order.leave_queue(/*may_take_effect=*/!is_rejection(version.error()));
+  if (!version) order.leave_queue(may_take_effect(version.error()));
   if (version) DODECA_CO_RETURN_IF_ERROR(co_await refresh_head(std::move(key)));
   co_return version;
 }

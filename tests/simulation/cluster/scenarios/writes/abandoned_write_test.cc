@@ -628,7 +628,7 @@ TEST_F(ContendedKeyTest, RefusesNoPutThatStoresARaisedTicketOnSlowDisks) {
   EXPECT_THAT(error_counts_, testing::IsEmpty());
 }
 
-TEST_F(DelayedWriteTest, DISABLED_IsNotRefusedAfterAChangeThatObjectLockHasRefused) {
+TEST_F(DelayedWriteTest, IsNotRefusedAfterAChangeThatObjectLockHasRefused) {
   const DefaultRetention retention{RetentionMode::kCompliance, 2};
   ASSERT_TRUE(run_task(versions_.set_versioning({cluster_.get_bucket(), true, retention})));
   cluster_.simulator.run_for(5s);
