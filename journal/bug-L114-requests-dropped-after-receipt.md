@@ -30,14 +30,14 @@ The stop closed the idle connection. After its next upload, ffmpeg read the prev
 A stop now only ends the output of such a connection, and serves it until the client closes. `StopServesAnIdleClientUntilItCloses` fails without that.
 A stream so delays a stop by up to two segments, and a silent client by the idle timeout of 120 s. By reading, that timeout loses an upload in the same way if two are over 120 s apart.
 
-## Uploads on separate connections
+## Still open: uploads on separate connections
 
-Without `-http_persistent`, ffmpeg sends each revision of a playlist on a new connection, a few milliseconds apart, and an earlier one could replace the last.
+Without `-http_persistent`, ffmpeg sends each revision of a playlist on a new connection, a few milliseconds apart, and an earlier one can replace the last. `UnawaitedWriteTest` is an expected failure.
 
-**Fix.** The gateway takes the kernel's timestamp of the connection's first byte, and converts it to the clock of the key's first owner by up to 4 round trips, which gives an interval. The upload stores that, and is a conditional
+**An attempt that was undone;** the history has it as "Order ffmpeg's playlists". The gateway takes the kernel's timestamp of the connection's first byte, and converts it to the clock of the key's first owner by up to 4 round trips, which gives an interval. The upload stores that, and is a conditional
 write that fails if the stored playlist's interval is certainly later. It then gets 400, because a proxy could repeat a 503. This applies to keys that end in `.m3u8` or `.mpd`, from feature version 5.
 
-| Streams of 150 with an outdated playlist, in one run on a machine with a load of 50 | Before | After |
+| Streams of 150 with an outdated playlist, in one run on a machine with a load of 50 | Without it | With it |
 |---|---|---|
 | One gateway | 38 | 0 |
 | One gateway that is suspended for up to 40 ms | 7 | 1 |
@@ -53,9 +53,7 @@ An earlier run of the last row, at a load of 80, showed almost no gain: 11 and 9
 | The order of one gateway's `accept` calls | Each thread has its own listening socket |
 | Check the stored time before an unconditional commit | The later revision may be only staged |
 
-**Cost, counted.** One system call per HTTP connection, and the kernel of a gateway's host dates every packet. A playlist takes the rounds of a conditional write, and one to 4 more round trips.
+**Why it was undone.** Conditional writes of a key are serial. A model-run review remuxed 600 segments without a rate limit, on a machine with a load of 150 and with syncs of 10 ms. The playlists were complete after 4.7 s without it.
+With it, they had 448, 85 and 0 segments after 48 s, because a full queue evicts the latest revisions. A version that lets a waiting revision leave once a later one is queued might work, and was not tried.
 
-**Test.** `test_playlist_in_a_paused_gateway_does_not_replace_a_later_one`.
-
-**Still open.** No gateway can exclude it: the client waits for nothing that a gateway does, so a proxy or one lost packet can deliver the second connection first. The order of arrival then refuses the last revision.
-Intervals that overlap decide nothing, and other keys keep the tolerance of 250 ms, for which `UnawaitedWriteTest` is the expected failure.
+No gateway can exclude the loss. The client waits for nothing that a gateway does, so a proxy or one lost packet can deliver the second connection first.

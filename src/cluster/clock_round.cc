@@ -8,9 +8,6 @@ namespace {
 
 // A stalled owner delays read_earliest_date by this much.
 constexpr Duration kOptionalSampleTimeout = 100ms;
-// convert_to_owner_time repeats its request until it has reached either.
-constexpr int kMaxOwnerSampleCount = 4;
-constexpr Duration kOwnerTimeResolution = 300us;
 
 // Calls `add_time` with the slot and the wall time of each response, until `quorum_size` have come.
 Task<Status> sample_clocks(ClusterConnection& connection, const GroupRoute& route, int quorum_size,
@@ -80,31 +77,6 @@ Task<WallTime> read_earliest_date(ClusterConnection& connection, ObjectKey key, 
   if (samples.get_count() == 0) co_return date;
   // As in ClusterClock::add_samples, a slow round does not move the result.
   co_return std::min(date, samples.get_lowest_median() - (samples.get_start_time() - time));
-}
-
-Task<std::optional<OwnerTime>> convert_to_owner_time(ClusterConnection& connection, ObjectKey key,
-                                                     TimePoint time) {
-  const GroupRoute route = make_route(connection, key);
-  const SlotSet slots = get_responsive_slots(connection, route, kUnreachableDuration);
-  int slot = 0;
-  while (slot < kSlotCount && !(slots.contains(slot) && route.holders[slot].is_up)) ++slot;
-  if (slot == kSlotCount) co_return std::nullopt;
-  Runtime& runtime = connection.get_runtime();
-  std::optional<OwnerTime> result;
-  for (int count = 0; count < kMaxOwnerSampleCount; ++count) {
-    const Duration min_age = runtime.get_time() - time;
-    const auto response = co_await connection.get_rpc_client().call(
-        route.holders[slot].address, GetWallTimeRequest{}, kReadRequestTimeout);
-    if (!response) break;
-    const OwnerTime sample{route.holders[slot].node, response->time - (runtime.get_time() - time),
-                           response->time - min_age};
-    if (!result) result = sample;
-    result->min_time = std::max(result->min_time, sample.min_time);
-    result->max_time = std::min(result->max_time, sample.max_time);
-    if (result->max_time - result->min_time <= kOwnerTimeResolution) break;
-  }
-  // The owner's clock has stepped.
-  co_return result && result->min_time <= result->max_time ? result : std::nullopt;
 }
 
 bool needs_cluster_time(ClusterConnection& connection) {

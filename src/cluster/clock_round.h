@@ -1,7 +1,6 @@
 #pragma once
 
 #include "cluster/cluster_connection.h"
-#include "cluster/owner_time.h"
 #include "record/object_key.h"
 
 namespace dodeca {
@@ -14,10 +13,6 @@ Task<Result<WallTime>> read_cluster_time(ClusterConnection& connection, ObjectKe
 // `time`. That is its date by the clock of `connection`, unless the owners' clocks have no
 // majority.
 Task<WallTime> read_earliest_date(ClusterConnection& connection, ObjectKey key, TimePoint time);
-
-// Returns `time` by the clock of the first responsive owner of `key`, or nothing if that fails.
-Task<std::optional<OwnerTime>> convert_to_owner_time(ClusterConnection& connection, ObjectKey key,
-                                                     TimePoint time);
 
 // Returns whether the clock of `connection` needs read_cluster_time before it dates a write.
 bool needs_cluster_time(ClusterConnection& connection);

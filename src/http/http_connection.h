@@ -47,9 +47,6 @@ class HttpConnection : private HttpExchange {
     return read_delays_.get_max_read_delay(parser_.has_input());
   }
   bool is_first_request() const override { return request_count_ == 1; }
-  std::optional<TimePoint> get_first_input_time() const override {
-    return stream_->get_first_input_time();
-  }
   Duration get_hang_up_age() const override { return stream_->get_hang_up_age(); }
   bool detect_hang_up() override { return has_failed_probe_ || stream_->detect_hang_up(); }
   TimePoint estimate_min_send_time() const override { return last_input_time_ - max_input_gap_; }

@@ -109,8 +109,6 @@ class HttpExchange : public RequestBody {
   virtual Duration get_input_age() const = 0;
   virtual Duration get_max_read_delay() const = 0;
   virtual bool is_first_request() const = 0;
-  // Of the connection; see Stream.
-  virtual std::optional<TimePoint> get_first_input_time() const = 0;
   // When the last input was read, minus the longest silence before and within the request.
   virtual TimePoint estimate_min_send_time() const = 0;
   // Call once, after the request's last byte and before any response. If the request may have been

@@ -56,8 +56,6 @@ class Stream {
   virtual Duration get_min_round_trip_time() const { return {}; }
   // The time since the peer's last bytes arrived, whether or not they have been read.
   virtual Duration get_input_age() const { return {}; }
-  // When the first bytes after set_read_observer arrived, within microseconds. Empty if unknown.
-  virtual std::optional<TimePoint> get_first_input_time() const { return std::nullopt; }
   // Whether bytes have arrived that no read has returned.
   virtual bool has_unread_input() const { return false; }
   // Requires: nothing has been written. A simulated stream does not call `observer`.

@@ -2,7 +2,6 @@
 
 #include "bucket/section_cache.h"
 #include "cluster/attempt_query.h"
-#include "cluster/owner_time.h"
 #include "object/list/listing.h"
 #include "s3/abandonment/recreation_tracker.h"
 
@@ -47,11 +46,6 @@ class Backend {
   virtual ObjectClient& get_object_client() = 0;
   // The clock that dates objects. Null if that is the local one.
   virtual const ClusterClock* find_clock() { return nullptr; }
-  // See the function in cluster/clock_round.h.
-  virtual Task<std::optional<OwnerTime>> convert_to_owner_time(ObjectKey /*key*/,
-                                                               TimePoint /*time*/) {
-    co_return std::nullopt;
-  }
   // Null only if no bucket of this backend can have versioning.
   virtual VersionClient* find_version_client() { return nullptr; }
 

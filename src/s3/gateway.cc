@@ -1,7 +1,6 @@
 #include "s3/gateway.h"
 
 #include "bucket/lifecycle.h"
-#include "cluster/clock_round.h"
 #include "cluster/map_confirmation.h"
 #include "http/http_server.h"
 #include "object/bucket_arrivals.h"
@@ -57,9 +56,6 @@ class ClusterBackend final : public s3::Backend {
   }
   ObjectClient& get_object_client() override { return *client_; }
   const ClusterClock* find_clock() override { return &connection_.get_clock(); }
-  Task<std::optional<OwnerTime>> convert_to_owner_time(ObjectKey key, TimePoint time) override {
-    return dodeca::convert_to_owner_time(connection_, std::move(key), time);
-  }
   VersionClient* find_version_client() override { return &version_client_; }
 
   // Neither this nor a change of a setting is repeated after a pause: it might undo a later write.

@@ -525,33 +525,6 @@ def test_paused_bucket_deletion_does_not_undo_a_later_creation(
 FFMPEG_HEADERS = {"User-Agent": "Lavf/59.27.100"}
 
 
-def test_playlist_in_a_paused_gateway_does_not_replace_a_later_one(
-    start_cluster: ClusterFactory, flags: list[str]
-) -> None:
-    if flags:
-        pytest.skip("a paused gateway answers no TLS handshake, so the client waits for it")
-    cluster = start_cluster("--gateways=2")
-    objects = cluster.create_objects()
-    description = cluster.read_description()
-    ordered_count = 0
-    for index in range(10):
-        key = f"{index}.m3u8"
-        path = f"/{objects.bucket}/{key}"
-        with ThreadPoolExecutor(1) as executor:
-            client = HttpClient(description, 1)
-            with pause_second_gateway(cluster):
-                future = executor.submit(client.send_request, "PUT", path, b"older", FFMPEG_HEADERS)
-                time.sleep(0.1)
-                response = HttpClient(description, 0).send_request(
-                    "PUT", path, b"newer", FFMPEG_HEADERS
-                )
-            assert response.status == 200
-            assert future.result().status in (200, 400, 503)
-        ordered_count += objects.read_object(key) == b"newer"
-    # On a starved machine, the client's thread or the reading of a clock can take over 100 ms.
-    assert ordered_count >= 6
-
-
 def test_uploads_of_ffmpeg_in_a_paused_gateway_do_not_refuse_the_last(
     start_cluster: ClusterFactory, flags: list[str]
 ) -> None:

@@ -21,7 +21,6 @@ using Connection = ConnectionBalancer::Connection;
 
 constexpr int kEstablishedState = 1;  // TCP_ESTABLISHED, which <linux/tcp.h> lacks.
 constexpr Duration kMaxHangUpDelay = 500ms;
-constexpr Duration kMaxTimestampError = 50us;
 using Context = LinuxNetwork::Context;
 
 constexpr Duration kAcceptRetryDelay = 50ms;
@@ -156,7 +155,6 @@ class TcpStream final : public Stream {
   int count_retransmission_timeouts() const override { return get_tcp_info().tcpi_retransmits; }
   Duration get_min_round_trip_time() const override { return get_tcp_info().tcpi_min_rtt * 1us; }
   Duration get_input_age() const override { return get_tcp_info().tcpi_last_data_recv * 1ms; }
-  std::optional<TimePoint> get_first_input_time() const override { return first_input_time_; }
   bool has_unread_input() const override {
     char byte = 0;
     return recv(socket_.get(), &byte, 1, MSG_PEEK) > 0;
@@ -194,33 +192,7 @@ class TcpStream final : public Stream {
   }
 
   void notify_read_observer() {
-    if (read_observer_ == nullptr) return;
-    if (!has_had_input_) read_input_timestamp();
-    read_observer_->observe_read(socket_.min_input_time);
-  }
-
-  void read_input_timestamp() {
-    char byte = 0;
-    iovec vector{&byte, 1};
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
-    msghdr message{.msg_iov = &vector,
-                   .msg_iovlen = 1,
-                   .msg_control = control.data(),
-                   .msg_controllen = control.size()};
-    has_had_input_ = recvmsg(socket_.get(), &message, MSG_PEEK) > 0;
-    const cmsghdr* header = CMSG_FIRSTHDR(&message);
-    if (!has_had_input_ || header == nullptr || header->cmsg_type != SCM_TIMESTAMPNS) return;
-    timespec time{};
-    std::memcpy(&time, CMSG_DATA(header), sizeof(time));
-    // A pause between the readings of the two clocks must not shift the result.
-    Runtime& runtime = context_.runtime;
-    TimePoint start_time;
-    Duration age{};
-    do {
-      start_time = runtime.get_time();
-      age = runtime.get_wall_time() - WallTime(time.tv_sec * 1s + time.tv_nsec * 1ns);
-    } while (runtime.get_time() - start_time > kMaxTimestampError);
-    if (age >= 0s) first_input_time_ = start_time - age;
+    if (read_observer_ != nullptr) read_observer_->observe_read(socket_.min_input_time);
   }
 
   // Uses the thread's receive buffer if `destination` is empty.
@@ -294,8 +266,6 @@ class TcpStream final : public Stream {
   Address remote_address_;
   std::shared_ptr<const void> charge_;
   ReadObserver* read_observer_ = nullptr;
-  bool has_had_input_ = false;  // Since set_read_observer.
-  std::optional<TimePoint> first_input_time_;
   std::size_t uninterrupted_read_size_ = 0;  // Since the event loop last ran.
 };
 
@@ -402,7 +372,6 @@ Result<std::vector<SharedSocket>> LinuxNetwork::open_shared_sockets(Address addr
     Result<FileDescriptor> socket = open_listening_socket(address, /*joins_shared_port=*/index > 0);
     DODECA_RETURN_IF_ERROR(socket);
     enable_option(*socket, SOL_SOCKET, SO_REUSEPORT);
-    enable_option(*socket, SOL_SOCKET, SO_TIMESTAMPNS);
     setsockopt(socket->get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSize, sizeof(int));
     address = get_local_address(socket->get());
     sockets.push_back(std::move(*socket));

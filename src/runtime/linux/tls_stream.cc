@@ -171,9 +171,6 @@ class TlsStream final : public Stream {
     return transport_->count_retransmission_timeouts();
   }
   Duration get_input_age() const override { return transport_->get_input_age(); }
-  std::optional<TimePoint> get_first_input_time() const override {
-    return transport_->get_first_input_time();
-  }
   bool has_unread_input() const override {
     return !unread_plaintext_.empty() || !state_.input.empty() ||
            SSL_has_pending(ssl_.get()) == 1 || transport_->has_unread_input();

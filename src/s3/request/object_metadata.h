@@ -2,7 +2,7 @@
 
 // The S3 meaning of ObjectAttributes. Its etag is the hexadecimal MD5, without quotes. Its metadata
 // holds, by lowercase header name: the content headers, x-amz-meta-*, one x-amz-checksum-*,
-// x-amz-tagging, x-amz-acl, kPartListField, kUnacknowledgedField and kUploadTimeField.
+// x-amz-tagging, x-amz-acl, kPartListField and kUnacknowledgedField.
 
 #include <array>
 
@@ -23,7 +23,6 @@ inline constexpr const char* kPartListField = "part-list";
 // Present if the client had closed its connection before the upload was stored. It holds the
 // earliest time at which that may have been sent, in milliseconds. Release 0.4 stores 1.
 inline constexpr const char* kUnacknowledgedField = "unacknowledged";
-inline constexpr const char* kUploadTimeField = "upload-time";  // See PlaylistOrder.
 inline constexpr std::array<std::string_view, 6> kContentHeaders = {
     "cache-control",    "content-disposition", "content-encoding",
     "content-language", "content-type",        "expires"};

@@ -1,4 +1,3 @@
-#include "s3/abandonment/playlist_order.h"
 #include "s3/limits/rate_limiter.h"
 #include "s3/operations/form/form_upload.h"
 #include "s3/operations/lifecycle/lifecycle_operations.h"
@@ -38,16 +37,8 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
       co_await context.reserve_memory(get_upload_window_size(payload->get_max_size())));
   const StripeBuffer stripe_buffer = context.reserve_stripe(payload->get_expected_size());
 
-  WriteCondition condition = is_conditional ? conditions.make_condition() : nullptr;
-  std::optional<PlaylistOrder> order;
-  if (is_object && !is_conditional && PlaylistOrder::is_required(context))
-    order = co_await PlaylistOrder::create(context);
-  if (order) {
-    order->store_time(metadata);
-    condition = order->make_condition();
-  }
-  const std::unique_ptr<ObjectWriter> writer =
-      context.get_object_client().begin_write(key, std::move(condition), &context.requester);
+  const std::unique_ptr<ObjectWriter> writer = context.get_object_client().begin_write(
+      key, is_conditional ? conditions.make_condition() : nullptr, &context.requester);
   stripe_buffer.select_layout(*writer);
   if (const std::uint64_t stripe_size = stripe_buffer.get_stripe_size())
     payload->hash_in_background(context.runtime, stripe_size);
@@ -73,11 +64,6 @@ OperationTask store_payload(OperationContext& context, ObjectKey key, Metadata m
   response.add_header("ETag", quote_etag(attributes.etag));
   if (hashes.checksum) add_checksum_headers(*hashes.checksum, response);
   const Status status = co_await writer->commit(std::move(attributes));
-  // A proxy may repeat a request after a 503, which would then look like the latest.
-  if (order && has_error_code(status, ErrorCode::kConditionFailed)) {
-    co_return make_s3_error(kRequestTimeout, "a later revision of key={} is already stored",
-                            request.key);
-  }
   if (!status) co_return conditions.convert_error(status.error());
   add_written_version_header(*writer->get_version().extension, response);
   if (is_object) add_expiration_header(context, writer->get_version().attributes, size, response);
