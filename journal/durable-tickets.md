@@ -40,4 +40,5 @@ By counting. Buckets without enabled versioning store and send nothing more. Wit
 | A conditional write or revision whose head is a link | 2 or 3 read rounds |
 | The removal of the latest version | 1 read round, and a rebase per uncovered ticket. It waits up to 3 s for a stalled write, which then gets 503 |
 
-Each refused PUT above the latest version costs the next ordered write after a restart one rebase; 16 run at once.
+Each ticket of a failed PUT costs such a removal, or the next ordered write after a restart, one rebase; 16 run at once. A model-run review measured 22 s after 1,500 cancelled PUTs of a key.
+A PUT that fails between its stage and its commit now withdraws that stage, unless the key has no version. The record of a raised ticket then remains.

@@ -1,6 +1,7 @@
 #include "object/write/staged_write.h"
 
 #include "map/availability.h"
+#include "object/rounds/notice_round.h"
 #include "object/rounds/stage_round.h"
 #include "object/rounds/write_id.h"
 #include "object/versioning/head_refresh.h"
@@ -8,6 +9,7 @@
 #include "object/write/write_preparation.h"
 #include "record/staged_expiry.h"
 #include "record/version_date.h"
+#include "record/withdrawal.h"
 
 namespace dodeca {
 namespace {
@@ -110,6 +112,7 @@ Task<Status> StagedWrite::save_version(Version version) {
                                         SlotSet::make_full() - transfer_.unsynced_slots))));
   if (status && phase_ != Phase::kOverwritten) phase_ = Phase::kSaved;
   if (!status) own_order_.leave_queue(has_tag() && may_take_effect(status.error()));
+  if (!status && phase_ != Phase::kCommitting) withdraw_ticket();
   if (is_saved() && connection_.get_map()->find_versioning(record_.key.bucket) != nullptr)
     co_return co_await finish_versioned_write(connection_, get_committed_record(),
                                               transfer_.highest_tag);
@@ -149,6 +152,16 @@ Task<Result<Duration>> StagedWrite::run_stage(const GroupRoute& route) {
   if (arrival_order_.fix_ticket(version_.tag))
     DODECA_CO_RETURN_IF_ERROR(co_await arrival_order_.run_query());
   co_return duration;
+}
+
+// Each stored ticket would cost a later write a rebase. As for an overwritten write, the withdrawal
+// must have its pieces, and be below a version.
+void StagedWrite::withdraw_ticket() {
+  if (record_.ticket.is_default() || transfer_.highest_tag == Tag() ||
+      (!has_tag() && staged_slots_.size() < kWriteQuorum)) {
+    return;
+  }
+  send_record(connection_, make_route(connection_, record_.key), make_withdrawal(record_));
 }
 
 void StagedWrite::assign_request_date() {

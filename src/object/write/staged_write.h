@@ -74,6 +74,8 @@ class StagedWrite : public ObjectWriter {
  private:
   bool should_renew_begin_epoch() const;
   Task<Status> save_version(Version version);
+  // Requires: the write has failed without a commit.
+  void withdraw_ticket();
   void assign_request_date();
   void observe_stage_response(const GroupRoute& route, SlotIndex slot,
                               const PutWriteResponse& response);

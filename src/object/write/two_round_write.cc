@@ -29,7 +29,7 @@ Task<Result<UploadId>> TwoRoundWrite::commit_new_upload(ObjectAttributes attribu
 Task<Status> TwoRoundWrite::run_attempt(const GroupRoute& route) {
   DODECA_CO_RETURN_IF_ERROR(co_await run_stage(route));
   if (phase_ == Phase::kCommitting) {
-    DODECA_CO_RETURN_IF_ERROR(co_await check_repeated_commit());
+    DODECA_CO_RETURN_IF_ERROR(co_await check_repeated_commit(route));
   } else {
     // Versioning can be enabled during these steps.
     do {
@@ -97,16 +97,21 @@ Task<Status> TwoRoundWrite::store_ticket(const GroupRoute& route) {
 }
 
 // An owner that has restarted would accept a commit that the others refuse as overtaken.
-Task<Status> TwoRoundWrite::check_repeated_commit() {
+Task<Status> TwoRoundWrite::check_repeated_commit(const GroupRoute& route) {
   if (transfer_.highest_tag >= version_.tag || arrival_order_.may_commit()) co_return Status{};
   const Result<ArrivalOrder::Position> position =
       co_await arrival_order_.find_position(/*is_cancellable=*/false);
   // kSuperseded would promise that the write has no effect.
   if (has_error_code(position, ErrorCode::kSuperseded))
     co_return make_error(ErrorCode::kUnavailable, "{}", position.error().message);
-  if (position == ArrivalOrder::Position::kOverwritten)
-    co_return make_error(ErrorCode::kUnavailable, "a later write has overtaken the commit");
-  co_return position.map([](ArrivalOrder::Position) {});
+  if (position != ArrivalOrder::Position::kOverwritten)
+    co_return position.map([](ArrivalOrder::Position) {});
+  // As after the stage, a commit below the key's version undoes nothing.
+  ReadContext context{connection_};
+  const auto latest = co_await read_highest_record(context, route, record_.key);
+  DODECA_CO_RETURN_IF_ERROR(latest);
+  if (*latest && (*latest)->version->tag >= version_.tag) co_return Status{};
+  co_return make_error(ErrorCode::kUnavailable, "a later write has overtaken the repeated commit");
 }
 
 Task<Status> TwoRoundWrite::settle_disputed_commit(const GroupRoute& route) {

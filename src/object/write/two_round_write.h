@@ -27,7 +27,7 @@ class TwoRoundWrite final : public StagedWrite {
   // Stages a record without blobs whose ticket is the tag, and then repeats the last query.
   Task<Status> store_ticket(const GroupRoute& route);
   // For the attempt after a fence. The commit of an earlier one may be on some owners.
-  Task<Status> check_repeated_commit();
+  Task<Status> check_repeated_commit(const GroupRoute& route);
   // For a commit that owners have stored below a rebase. Fails unless it is the latest version.
   Task<Status> settle_disputed_commit(const GroupRoute& route);
   // Saves the version that has overwritten this write, and frees the stage.

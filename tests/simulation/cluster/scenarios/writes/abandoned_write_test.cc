@@ -862,6 +862,21 @@ TEST_P(UnreachableCommitTest, DoesNotAppearAfterTheRemovalOfALaterVersion) {
   }
 }
 
+TEST_P(UnreachableCommitTest, CancelledPutLeavesNoTicket) {
+  if (GetParam() != Versioning::kEnabled) return;
+  create_target();
+  receive_request();
+  requester_.is_abandoned = [] { return true; };
+  ASSERT_FALSE(run_delayed_write(Kind::kPut));
+  cluster_.simulator.run_for(5s);
+  ASSERT_TRUE(write_promptly(Kind::kPut, "later"));
+  const auto later = run_task(operator_.client->get_highest_version(target_.key)).value();
+  ASSERT_TRUE(remove_version(get_version_id(*later->extension)));
+  EXPECT_EQ(path_counts_["ordered write rebases its key"], 0);
+  EXPECT_EQ(count_versions(), 1);
+  EXPECT_EQ(read_label(), "first");
+}
+
 TEST_P(UnreachableCommitTest, DoesNotReplaceARestoredVersion) {
   if (GetParam() != Versioning::kEnabled) return;
   fail_write(Kind::kDeletion);
