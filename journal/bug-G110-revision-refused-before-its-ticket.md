@@ -19,3 +19,8 @@ It also made a change that object lock refuses count as a later write, which a m
 
 **What remains.** A gateway that stalls for 250 ms before its ticket must still refuse, because the change would replace the tags of a later PUT. Requests with a version id, those without versioning and conditional PUTs
 still make one read before their ticket, which waits for a sync if it meets a commit.
+
+## A repeated commit
+
+Two of about 600 random simulations refused a slow PUT whose commit a fence had interrupted, with a healthy quorum. It went on if its repeated stage found a higher version, but not if only the following query did.
+It now reads the key, and repeats a commit that is below its version. The failing seed passed through that path with the fix; there is no directed test.
