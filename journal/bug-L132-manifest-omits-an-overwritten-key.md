@@ -14,4 +14,7 @@
 
 **Test.** `ManifestTest.ListsAKeyThatALongUploadOverwritesDuringTheAudit`.
 
-**Cost.** A loop over the running audits for each write on a node. It needs feature version 5. An owner notes at most 4,096 keys per page, and forgets them in a restart; one of the 12 suffices.
+**Cost.** A loop over the running audits for each write on a node. It needs feature version 5. An owner forgets the keys in a restart, or if the response of its last page is lost; one of the 12 suffices.
+
+**Two faults of the fix,** found by a model's reading, and shown only by `AuditWatchListTest`. An owner noted 4,096 keys per page, and all 12 would omit the same further ones. The scan now continues at the first omitted write,
+which can count a record twice; writes behind the cursor have 4,096 further entries. And a page that failed or whose response was lost took its keys with it. They now stay until the next page is requested.
