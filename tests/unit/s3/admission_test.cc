@@ -7,6 +7,7 @@
 #include "runtime/work_scheduler.h"
 #include "s3/transfer/admission_controller.h"
 #include "s3/transfer/download_window.h"
+#include "support/known_bug.h"
 
 namespace dodeca::s3 {
 namespace {
@@ -206,6 +207,19 @@ TEST_F(AdmissionTest, BodiesOfRefusedUploadsAreDiscardedAsBackgroundWork) {
   simulator_.run_task(server_process_,
                       server_process_.get_scheduler().wait_for_turn(WorkClass::kMaintenance, 1));
   EXPECT_GT(simulator_.get_time() - start_time, 2ns);
+}
+
+// The first upload stands for those to a placement group with three hung disks.
+TEST_F(AdmissionTest, StalledUploadLeavesBuffersToTheOtherUploadsOfItsClient) {
+  const std::string body(4 << 20, 'a');
+  backend_.before_commit = [&] { return server_process_.sleep_for(76s); };
+  start_request({"PUT", "/bucket/stalled", {}, body});
+  simulator_.run_for(1s);
+  backend_.before_commit = nullptr;
+  TestConnection connection = open_connection();
+  ASSERT_TRUE(connection.send_bytes(
+      format_header({"PUT", "/bucket/other", {{"expect", "100-continue"}}, body})));
+  EXPECT_KNOWN_BUG("H117", connection.read_response(false).status == 100);
 }
 
 TEST_F(AdmissionTest, PausedDownloadsAreBoundedAndDelayNoOtherRequest) {

@@ -64,6 +64,8 @@ TEST_P(WitnessScenarioTest, ReadsStopWaitingForFrozenMonitorsAndResume) {
 TEST_P(WitnessScenarioTest, OverloadedReaderDoesNotFallBackToTheOwners) {
   run_for(1s);
   const std::uint64_t initial_count = count_confirmed_reads();
+  // The second read has to wait for the next round.
+  read_concurrently(0, 1us);
   read_concurrently(0, 1us);
   for (int index = 0; index < 20; ++index) {
     cluster_.set_paused(reader_, true);
@@ -72,7 +74,7 @@ TEST_P(WitnessScenarioTest, OverloadedReaderDoesNotFallBackToTheOwners) {
     run_for(1us);
   }
   wait_for_operations();
-  EXPECT_EQ(count_confirmed_reads() - initial_count, 1);
+  EXPECT_EQ(count_confirmed_reads() - initial_count, 2);
 }
 
 // The first parameter is the number of owners that have the staged write while the reader
