@@ -32,3 +32,5 @@ Every round that counts owners with pieces gets this through one handler, and no
 **Tests.** `LostVersionChangeTest`, for a numbered and a null version, replaces the expected failure. It also checks that the version is readable when its pieces return, and that a restore makes no new version of it. The tester's script passes.
 
 **Cost.** Such a change takes one more request per incomplete owner, in the stage and in the commit. In a bucket without versioning, a tag change of a lost object still gets 503, and blocks nothing else.
+
+A model-run reviewer saw `OBJECTS_LOST` vanish from the status after such changes, until its next poll 10 s later. By reading, the new record waits for the 10 s that confirm any loss. That is not fixed.
