@@ -24,7 +24,7 @@ class AbandonedStageFixture {
     record.blobs.push_back({record.id, kObjectSize});
     return record;
   }
-  void store_on_owners(const WriteRecord& record, int owner_count) {
+  void store_on_owners(const WriteRecord& record, SlotIndex owner_count) {
     for (SlotIndex slot = 0; slot < owner_count; ++slot)
       owners_[slot]->process->spawn(store_write(owners_[slot]->node->get_store(), slot, record));
   }
