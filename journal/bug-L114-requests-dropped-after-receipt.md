@@ -31,7 +31,8 @@ A stop now only ends the output of such a connection, and serves it until the cl
 A stream so delays a stop by up to two segments, and a silent client by the idle timeout of 120 s. That timeout lost an upload in the same way, in 7 of 8 streams, so it now only ends the output too, for up to an hour (`IdleTimeoutOnlyEndsTheOutput`).
 
 **A fault of that fix,** which a model-run reviewer found. A lone gateway's restart waited for ffmpeg, which reconnected before the next process listened: 3 of 3 streams failed, and all clients were refused for 10.7 s.
-Only a stop with a `drain_delay` waits now (`StopWithoutADrainWaitsForNoIdleClient`). A stop without one can still lose a `vod` segment.
+Testing `drain_delay` was not enough, because a lone gateway has one by default. A stop now waits only if a health check has seen its drain (`StopWithoutALoadBalancerWaitsForNoIdleClient`).
+Another stop can still lose a `vod` segment.
 
 ## Still open: uploads on separate connections
 

@@ -48,8 +48,11 @@ class GatewayThread {
     });
   }
   // Must be called once. The result is set when the running requests have ended.
-  Future<Status> request_stop() {
-    post_callback([this] { stop_requested_.notify_all(); });
+  Future<Status> request_stop(bool has_load_balancer) {
+    post_callback([this, has_load_balancer] {
+      has_load_balancer_ = has_load_balancer;
+      stop_requested_.notify_all();
+    });
     return stopped_;
   }
 
@@ -92,7 +95,7 @@ class GatewayThread {
 
   Task<> stop_on_request() {
     co_await stop_requested_.wait();
-    co_await gateway_->stop(options_.drain_timeout);
+    co_await gateway_->stop(options_.drain_timeout, has_load_balancer_);
     owner_.post_callback([this] { stopped_.set_value({}); });
   }
 
@@ -103,7 +106,8 @@ class GatewayThread {
   Future<Status> stopped_;
   std::mutex runtime_mutex_;
   LinuxRuntime* runtime_ = nullptr;
-  // Only the thread uses these three.
+  // Only the thread uses these four.
+  bool has_load_balancer_ = false;
   Gateway* gateway_ = nullptr;
   TaskScope* tasks_ = nullptr;
   Notifier stop_requested_;
@@ -188,19 +192,19 @@ class GatewayProcess {
     log_info("draining with drain_delay={} drain_timeout={}", format_duration(options_.drain_delay),
              format_duration(options_.drain_timeout));
     // Closing an idle connection races with its next request; "Connection: close" does not.
-    if (options_.drain_delay > 0s) {
-      for (GatewayThread& thread : threads_) thread.set_keep_alive(false);
-    }
+    for (GatewayThread& thread : threads_) thread.set_keep_alive(false);
     co_await runtime_.sleep_for(options_.drain_delay);
     is_stopping_ = true;
     std::vector<Future<Status>> stops;
-    for (GatewayThread& thread : threads_) stops.push_back(thread.request_stop());
+    for (GatewayThread& thread : threads_)
+      stops.push_back(thread.request_stop(has_reported_drain_));
     for (const Future<Status>& stop : stops) std::ignore = co_await stop;
   }
 
   // A blocked thread makes the check time out at its caller.
   Task<Status> check_readiness(const NodeWatcher& watcher) {
     for (GatewayThread& thread : threads_) {
+      has_reported_drain_ = is_draining_;
       if (is_draining_) co_return make_error(ErrorCode::kUnavailable, "draining");
       DODECA_CO_RETURN_IF_ERROR(co_await thread.call_gateway(check_thread_readiness));
     }
@@ -243,6 +247,7 @@ class GatewayProcess {
   SharedConnections connections_;
   std::list<GatewayThread> threads_;
   bool is_draining_ = false;
+  bool has_reported_drain_ = false;  // To a health check, which shows a load balancer.
   bool is_stopping_ = false;
 };
 

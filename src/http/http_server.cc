@@ -33,15 +33,14 @@ void HttpServer::disable_keep_alive() {
   }
 }
 
-Task<> HttpServer::stop(Duration timeout) {
+Task<> HttpServer::stop(Duration timeout, bool has_load_balancer) {
   accept_task_.cancel_all();
   listener_.reset();
-  const bool follows_drain = !is_keep_alive_enabled_;
   disable_keep_alive();
   const TimePoint deadline = runtime_.get_time() + timeout;
   for (TimePoint check_time; connection_count_ > 0 && runtime_.get_time() < deadline;) {
     if (runtime_.get_time() >= check_time) {
-      close_inactive_sessions(follows_drain);
+      close_inactive_sessions(has_load_balancer);
       check_time = std::min(runtime_.get_time() + kStopCheckInterval, deadline);
     }
     co_await session_changed_.wait_until(runtime_, check_time);
@@ -50,13 +49,13 @@ Task<> HttpServer::stop(Duration timeout) {
   connection_count_ = 0;
 }
 
-void HttpServer::close_inactive_sessions(bool follows_drain) {
+void HttpServer::close_inactive_sessions(bool has_load_balancer) {
   const TimePoint now = runtime_.get_time();
   std::vector<Session*> sessions;
   for (Session& session : idle_sessions_) {
     if (session.idle_start_time <= now - kMinIdleTimeAtStop &&
         !session.connection.has_partial_request() &&
-        !(follows_drain && session.connection.try_end_output()))
+        !(has_load_balancer && session.connection.try_end_output()))
       sessions.push_back(&session);
   }
   for (Session* session : sessions) session->close();

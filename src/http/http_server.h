@@ -20,10 +20,10 @@ class HttpServer {
   // For new connections.
   void enable_keep_alive() { is_keep_alive_enabled_ = true; }
   // Closes the listener, and each connection after its last response, once it is idle, or after
-  // `timeout`. A slow client has the same deadlines as without a stop. If disable_keep_alive has
-  // begun a drain, so that clients can reconnect elsewhere, it also waits for the idle ones that
-  // read no responses.
-  Task<> stop(Duration timeout);
+  // `timeout`. A slow client has the same deadlines as without a stop. With a load balancer, it
+  // also waits for the idle clients that read no responses. Others could reconnect nowhere
+  // afterwards.
+  Task<> stop(Duration timeout, bool has_load_balancer = false);
 
  private:
   struct Session : UnlinkingListHook {
@@ -37,7 +37,7 @@ class HttpServer {
 
   Task<> accept_connections();
   void close_replaceable_session();
-  void close_inactive_sessions(bool follows_drain);
+  void close_inactive_sessions(bool has_load_balancer);
   Task<> run_session(std::unique_ptr<Stream> stream);
   Task<> serve_requests(Session& session);
 

@@ -189,6 +189,8 @@ void Gateway::disable_keep_alive() { components_->server.disable_keep_alive(); }
 
 void Gateway::enable_keep_alive() { components_->server.enable_keep_alive(); }
 
-Task<> Gateway::stop(Duration timeout) { return components_->server.stop(timeout); }
+Task<> Gateway::stop(Duration timeout, bool has_load_balancer) {
+  return components_->server.stop(timeout, has_load_balancer);
+}
 
 }  // namespace dodeca

@@ -53,8 +53,8 @@ class Gateway {
   void disable_keep_alive();
   void enable_keep_alive();
   // Closes the listener and the idle connections, and waits up to `timeout` for the running
-  // requests.
-  Task<> stop(Duration timeout);
+  // requests. See HttpServer::stop.
+  Task<> stop(Duration timeout, bool has_load_balancer);
 
  private:
   struct Components;

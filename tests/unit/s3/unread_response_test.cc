@@ -66,8 +66,7 @@ TEST_F(UnreadResponseTest, StopServesAnIdleClientUntilItCloses) {
   for (const std::string& bytes : {format_upload(0), format_upload(1) + format_upload(2)})
     ASSERT_TRUE(connections.emplace_back(open_connection()).send_bytes(bytes));
   simulator_.run_for(1s);
-  server_.disable_keep_alive();
-  server_process_.spawn(server_.stop(1h));
+  server_process_.spawn(server_.stop(1h, /*has_load_balancer=*/true));
   for (int index = 3; index < 7; ++index) {
     simulator_.run_for(8s);
     ASSERT_TRUE(connections[index % 2].send_bytes(format_upload(index)));
@@ -85,10 +84,11 @@ TEST_F(UnreadResponseTest, StopServesAnIdleClientUntilItCloses) {
 }
 
 // The client would reconnect before the next process listens.
-TEST_F(UnreadResponseTest, StopWithoutADrainWaitsForNoIdleClient) {
+TEST_F(UnreadResponseTest, StopWithoutALoadBalancerWaitsForNoIdleClient) {
   TestConnection connection = open_connection();
   ASSERT_TRUE(connection.send_bytes(format_upload(0)));
-  simulator_.run_for(1s);
+  server_.disable_keep_alive();
+  simulator_.run_for(5s);
   server_process_.spawn(server_.stop(1h));
   simulator_.run_for(1s);
   EXPECT_EQ(server_.get_connection_count(), 0);
