@@ -52,3 +52,14 @@ A rebase can make `If-Modified-Since` with the object's own date return 200 inst
 
 A forgotten ticket gave no version id, which [durable tickets](durable-tickets.md) have changed. A model-run tester also found that a full disk refused the copy's stage, and so a conditional DELETE: 12 of 12.
 It now uses the reserve for deletions.
+
+## Tests without each rule
+
+We disabled 16 rules one at a time, and ran `UnreachableCommitTest` and `DelayedWriteTest`.
+
+| Outcome | Rules |
+|---|---|
+| A test fails | The rebase, its register and the check of its stage; disputes in reads and in listings; the refusal of an overwritten write; the bound of forgotten tickets; the rebase of version keys, also after a change of state; the read of the null version |
+| None failed, and now `PutBelowARebaseIsNotAcknowledged` does | The dispute of a commit |
+| None fails; only the models check them | The dispute of an absent key, the begin epoch in the copy's tag, and the head before the null version |
+| None fails, and no model was seen to | The bound of stored commits, and the history id after a rebase |

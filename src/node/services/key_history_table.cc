@@ -161,9 +161,15 @@ KeyHistoryTable::PendingWrite& KeyHistoryTable::enter_queue(std::uint64_t queue_
     if (queue.size() == kMaxQueueLength) {
       // An evicted write may be refused as late, so the next ones in turn must stay.
       auto evicted = std::ranges::min_element(queue, {}, &PendingWrite::expiry_time);
-      if (evicted->is_running(now))
-        evicted = std::ranges::max_element(
-            queue, {}, [](const PendingWrite& other) { return other.entry.ticket; });
+      if (evicted->is_running(now)) {
+        // A flood of one kind of write must not displace the other kind.
+        const auto is_ordered = [](const PendingWrite& other) { return other.entry.is_ordered; };
+        const bool evicts_ordered =
+            2 * std::ranges::count_if(queue, is_ordered) > std::ssize(queue);
+        evicted = std::ranges::max_element(queue, {}, [&](const PendingWrite& other) {
+          return std::pair(is_ordered(other) == evicts_ordered, other.entry.ticket);
+        });
+      }
       std::iter_swap(queue.begin(), evicted);
       evict_writes(queue_id, queue, 1);
     }

@@ -16,6 +16,8 @@ constexpr Duration kMaxPendingWriteWait = 5s;  // Only below feature version 5.
 constexpr Duration kKeepAliveInterval = kRunningWriteTimeout / 2;
 // A write polls after this time per predecessor, or up to four times that during a long wait.
 constexpr Duration kPollIntervalPerWrite = 2ms;
+constexpr Duration kPollIntervalPerWritePair =
+    4us;  // 2 ms behind 22 writes, and 250 ms behind 250.
 
 Failure make_superseded_error() {
   count_rare_path("delayed write is refused");
@@ -246,7 +248,10 @@ Task<> ArrivalOrder::wait_for_next_poll(TimePoint start_time) {
   // All later writes wait for this sleep, so it must not grow with the length of the wait alone.
   const Duration delay =
       std::clamp((runtime.get_time() - start_time) / 32, min_delay, 4 * min_delay);
-  return runtime.sleep_for(std::min(delay, kMaxPromptWriteAge));
+  // Otherwise the polls of a long queue would delay the write for which they wait.
+  const std::int64_t count = std::min(summary_.count_earlier_writes(), 1U << 16);
+  const Duration queue_delay = count * count * kPollIntervalPerWritePair;
+  return runtime.sleep_for(std::min(std::max(delay, queue_delay), kMaxPromptWriteAge));
 }
 
 Task<Result<bool>> ArrivalOrder::overtake_stalled_writes(Tag base_tag) {

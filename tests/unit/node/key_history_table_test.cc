@@ -97,6 +97,15 @@ TEST_F(KeyHistoryTableTest, WriteFromBeforeTheUpgradeChangesToTheOrderOfTickets)
   EXPECT_EQ(query_state(stage).predecessor_count, 0);
 }
 
+TEST_F(KeyHistoryTableTest, FloodOfPutsEvictsNoOrderedWrite) {
+  for (std::uint64_t id = 1; id < 300; ++id) stage_write(make_stage(id, object_));
+  const PutWriteRequest stage = make_stage(300, object_, {}, /*is_ordered=*/true);
+  const QueueState state = stage_write(stage).queue_state.value();
+  EXPECT_EQ(state.earlier_write_count, 255);
+  for (std::uint64_t id = 301; id < 600; ++id) stage_write(make_stage(id, object_));
+  EXPECT_EQ(query_state(stage).ticket_number, state.ticket_number);
+}
+
 // The unconditional predecessors run concurrently, and so count as one.
 TEST_F(KeyHistoryTableTest, UnconditionalWriteWaitsOnlyForOrderedOnes) {
   stage_write(make_stage(1, object_));

@@ -38,6 +38,9 @@ Task<> revise_label(Machine& gateway, ObjectKey key, std::string label,
 
 class VersionScenarioTest : public testing::Test {
  protected:
+  explicit VersionScenarioTest(FeatureVersion feature_version = kLatestFeatureVersion)
+      : cluster_({.group_count = 1, .initial_feature_version = feature_version}) {}
+
   // The clients first need their maps.
   void SetUp() override { cluster_.simulator.run_for(5s); }
 
@@ -75,7 +78,7 @@ class VersionScenarioTest : public testing::Test {
     for (Machine* machine : cluster_.list_machines()) machine->process->shift_wall_clock(change);
   }
 
-  ScriptedCluster cluster_{{.group_count = 1}};
+  ScriptedCluster cluster_;
   Machine& machine_ = cluster_.get_operator();
   const ObjectKey key_ = cluster_.make_key("key");
   VersionClient& versions_ = machine_.process->adopt_object(
@@ -147,6 +150,32 @@ TEST_F(VersionScenarioTest, PausedWriteIsTheLatestAfterTheRemovalOfALaterOne) {
       ASSERT_TRUE(get_version_id(*head.version->extension) == expected_id);
       if (is_finished) break;
     }
+  }
+}
+
+class VersionScenarioBeforeUpgradeTest : public VersionScenarioTest {
+ protected:
+  VersionScenarioBeforeUpgradeTest() : VersionScenarioTest(kFeatureVersion4) {}
+};
+
+// No stage has a ticket, so the write commits after the removal's link, and refreshes the head.
+TEST_F(VersionScenarioBeforeUpgradeTest, PausedWriteIsTheLatestAfterTheRemovalOfALaterOne) {
+  enable_versioning();
+  Machine& gateway = *cluster_.get_gateways()[0];
+  put_version(gateway);
+  for (Duration delay = 0us;; delay += 500us) {
+    std::optional<Result<VersionId>> id;
+    gateway.process->spawn(
+        store_result(write_version(*gateway.client, key_, gateway.process->get_wall_time()), id));
+    cluster_.simulator.run_for(delay);
+    if (id) break;
+    cluster_.set_paused(gateway, true);
+    EXPECT_TRUE(run_task(remove_version(put_version(machine_))));
+    cluster_.set_paused(gateway, false);
+    cluster_.simulator.run_until([&] { return id.has_value(); }, 60s);
+    const WriteRecord head = run_task(machine_.client->get_record(key_)).value();
+    ASSERT_TRUE(get_version_id(*head.version->extension) == id.value().value())
+        << "delay_us=" << delay / 1us;
   }
 }
 

@@ -534,6 +534,7 @@ class ContendedKeyTest : public DelayedWriteTest {
       TestRequester requester(gateway.process->get_time());
       const Status status = co_await run_write(gateway, target_, kind, "label", &requester);
       if (!status) ++error_counts_[status.error().message];
+      if (status) ++success_counts_[kind];
       max_duration_ =
           std::max(max_duration_, gateway.process->get_time() - requester.arrival.max_time);
     }
@@ -542,6 +543,7 @@ class ContendedKeyTest : public DelayedWriteTest {
 
   Duration max_duration_{};
   std::map<std::string, int> error_counts_;
+  std::map<Kind, int> success_counts_;
   int finished_count_ = 0;
 };
 
@@ -645,6 +647,36 @@ TEST_F(DelayedWriteTest, IsNotRefusedAfterAChangeThatObjectLockHasRefused) {
       ErrorCode::kPermissionDenied));
   cluster_.simulator.run_for(100ms);
   EXPECT_TRUE(run_delayed_write(Kind::kPut));
+}
+
+TEST_F(ContendedKeyTest, FewRevisionsDoNotSlowThePutsSeveralfold) {
+  run_writers([](int /*index*/) { return Kind::kPut; }, 20, 500ms);
+  const int put_count = std::exchange(success_counts_[Kind::kPut], 0);
+  finished_count_ = 0;
+  run_writers([](int index) { return index < 4 ? Kind::kRevision : Kind::kPut; }, 24, 500ms);
+  EXPECT_THAT(error_counts_, testing::IsEmpty());
+  EXPECT_KNOWN_BUG("H111", 2 * success_counts_[Kind::kPut] > put_count);
+}
+
+// Without a requester, the revision has no position in the queue, so the PUTs do not wait for it.
+TEST_F(ContendedKeyTest, RevisionEndsWithoutAnEffectIfEachBaseIsReplaced) {
+  for (const bool is_versioned : {false, true}) {
+    if (is_versioned) set_versioning(true);
+    cluster_.simulator.get_network().set_host_delay(operator_.address.host, 10ms);
+    bool has_ended = false;
+    Machine& writer = *cluster_.get_gateways()[0];
+    const auto write_continuously = [&]() -> Task<> {
+      while (!has_ended)
+        EXPECT_TRUE(co_await run_write(writer, target_, Kind::kPut, "put", nullptr));
+    };
+    writer.process->spawn(write_continuously());
+    const Status status = run_task(run_write(operator_, target_, Kind::kRevision, "tag", nullptr));
+    has_ended = true;
+    cluster_.simulator.run_for(1s);
+    ASSERT_TRUE(has_error_code(status, ErrorCode::kUnavailable));
+    EXPECT_THAT(status.error().message, testing::HasSubstr("cannot revise"));
+    EXPECT_EQ(read_label(), "put");
+  }
 }
 
 TEST_F(ContendedKeyTest, RefusesNoPutOnSlowDisks) {
@@ -1050,6 +1082,37 @@ TEST_P(UnreachableCommitTest, WritesWithoutAFaultNeedNoRebase) {
 INSTANTIATE_TEST_SUITE_P(Buckets, UnreachableCommitTest,
                          testing::Values(Versioning::kNone, Versioning::kEnabled,
                                          Versioning::kSuspended));
+
+// The owners no longer know that it is overtaken, so they store its commit.
+TEST_F(DelayedWriteTest, PutBelowARebaseIsNotAcknowledged) {
+  start_put_without_commit();
+  cluster_.set_paused(gateway_, true);
+  ASSERT_TRUE(write_promptly(Kind::kRevision, "later"));
+  restart_owners();
+  cluster_.remove_partition(partition_);
+  cluster_.set_paused(gateway_, false);
+  EXPECT_FALSE(finish_delayed_write());
+  EXPECT_EQ(read_label(), "later");
+}
+
+// The acceptance lists the last 128 writes.
+TEST_F(DelayedWriteTest, ConditionalWriteLearnsItsOutcomeAfterManyOthers) {
+  int unknown_count = 0;
+  bool is_running = true;
+  for (Duration delay = 0s; is_running && unknown_count == 0; delay += 2ms) {
+    receive_request();
+    start_delayed_write(Kind::kConditionalPut);
+    cluster_.simulator.run_for(delay);
+    is_running = !status_;
+    cluster_.set_paused(gateway_, true);
+    for (int count = 0; count < 130; ++count)
+      ASSERT_TRUE(write_promptly(Kind::kConditionalPut, "later"));
+    cluster_.set_paused(gateway_, false);
+    unknown_count += has_error_code(finish_delayed_write(), ErrorCode::kUnavailable) ? 1 : 0;
+    EXPECT_EQ(read_label(), "later");
+  }
+  EXPECT_KNOWN_BUG("G112", unknown_count == 0);
+}
 
 TEST_F(DelayedWriteTest, CloseDoesNotCancelACommitThatAFenceRepeats) {
   receive_request();

@@ -1,0 +1,13 @@
+# What the journal of 0.4.0 left open on the order of writes
+
+| Case | State |
+|---|---|
+| A revision that starts again without end | Fixed: it ends after 32 attempts without an effect. `ContendedKeyTest.RevisionEndsWithoutAnEffectIfEachBaseIsReplaced` |
+| Removals restart a refresh without end | By reading, it ends after 32 attempts. No test reaches that bound |
+| Removals restart a versioned read without end | By reading, the reads of tags and locks end after 32 attempts. A GET has no bound, but repeats only if the key has changed between two of its reads. A reproduction was not attempted |
+| A conditional writer pauses during 128 others | Open: [G112](bug-G112-outcome-after-128-writes.md) |
+| G19: a forked worker's identical request gets 503 | Not attempted. Its [file](bug-G19-shared-invocation-ids.md) argues that a held attempt sends the same messages |
+| G22: a change of a bucket gets 503 after a gateway's pause | Not attempted |
+| L26: a page of uploads gets 507 if 5 owners have no space for a deletion | Not attempted |
+| L37: ListParts gets 503 with 8 or 9 owners during an interrupted completion | Not attempted |
+| A random simulation in which 16 writes of a key waited for 257 s under continuous faults, and then got 503 | The cause was not found. It is not [G111](bug-G111-writes-wait-in-a-cycle.md), because the cluster had feature version 5 |
