@@ -10,4 +10,4 @@
 
 Comparing markers in the listing was tried first, and changed nothing. The usage of the last row stays too high until the version is read by its id or changed again.
 
-**Cost, counted.** One more read round for a 404 with a delete marker, and three for the removal of an absent null version.
+**Cost, counted.** One more read round for a 404 with a delete marker, and three for the removal of an absent null version. Without the monitors, the 404 of a key with such a head takes 3 s, because its refresh fails.
