@@ -35,7 +35,14 @@ A further review found that the command also skipped the check for a node that i
 which assert the manual's promise that leases work again after `declare-lost`. One lost object would stop every reboot of its 12 owners, and the ways out, a deletion or `node remove`, both end the chance that the rule protects.
 A lease itself erases nothing. The monitors' state machine also runs the admission, so the rule would need a feature version.
 
-**Open.** A disk that is erased under a plain lease or by a roll's command. The expected failure is `DiskSwapUnderALeaseKeepsALostObjectRestorable`.
+**Fix.** That left the loss as the default: the cluster cannot know what a lease's holder does. Both objections had an answer. The leader alone applies the rule, so it needs no feature version, and
+`--ignore-lost-objects` permits a reboot without giving up the object. A holder of a group is refused with `OBJECTS_LOST` while a retained holder of its lost objects is absent, or a lost node is still an owner beside them.
+A waiting request that is refused so delays no other one. `node replace-disk --no-copy` implies the flag.
+
+`DiskSwapUnderALeaseKeepsALostObjectRestorable` was the expected failure. `DeletionOfTheLostObjectEndsTheWaitForALease` covers the end. The scenarios of the barrier and the random operator now pass the flag, so that they
+still test the other rules.
+
+**Cost.** Automation that leases such nodes stops until an operator decides. A lease that was granted before the loss is not revoked.
 
 ## A return under the lease
 

@@ -127,11 +127,14 @@ Since 0.5.0 it is an expected failure again, for the missing key alone: its copi
 We had not tried the third way out, because it would also stop monitors that were moved to new disks. It need not stop them: a detected copy only raises the evidence to that of `monitor recover`, 10 owners of every group.
 [Every acknowledged change](bug-M34-recovery-loses-a-lease.md#a-crash-of-all-nodes) is on 5 owners of a group, so 3 of those 10 would have to be restored too.
 
-**Fix.** `directory-marker` holds its own inode number and birth time, and is replaced each time that the nodes have accepted the history. A directory without one counts as original, which
+**Fix.** `directory-marker` holds its own inode number and birth time, and is replaced when the nodes have accepted the history, and within 250 ms of each later map. A directory without one counts as original, which
 serves an upgrade, and is the remedy for moved monitors whose groups lack 10 owners.
 
 **Tests.** `test_restored_monitor_files_do_not_continue_with_equally_old_nodes` and `test_moved_monitors_need_ten_owners_only_once`. The expected failure now deletes the marker, and so stands for a copied disk.
 
-**Cost.** The first cold start on moved directories needs 10 owners of every group instead of 8 of one.
+The first version replaced the marker once per start. A model-run reviewer copied the directories of running monitors and restored them in place, which kept the inode, and a revoked key returned.
+`test_copy_of_running_monitors_is_detected_after_a_restoration_in_place` covers that.
+
+**Cost.** The first cold start on moved directories needs 10 owners of every group instead of 8 of one. A monitor replaces a small file up to 4 times per second, on another thread and without a sync.
 
 **Not detected.** A copied disk; a restoration of `raft.log` alone; an old directory that is renamed back; and restored followers whose leader is an equally old original.

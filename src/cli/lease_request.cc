@@ -28,6 +28,11 @@ Parameter make_min_pieces_parameter(int default_count) {
           .validate = validate_min_pieces};
 }
 
+Parameter make_ignore_lost_objects_parameter() {
+  return {"ignore-lost-objects", ValueType::kFlag,
+          "Also lease nodes with pieces of lost objects that are still restorable"};
+}
+
 std::string format_selector(const NodeSelector& selector) {
   std::string flags;
   for (const std::string& rack : selector.racks) flags += " --rack " + rack;

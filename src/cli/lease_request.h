@@ -9,6 +9,7 @@
 namespace dodeca {
 
 Parameter make_min_pieces_parameter(int default_count);
+Parameter make_ignore_lost_objects_parameter();
 
 // Returns "--rack r01 --node r02n01". Requires: `selector` is not empty.
 std::string format_selector(const NodeSelector& selector);

@@ -97,11 +97,12 @@ Result<NodeSelector> get_selector(AdminClient& client, const Arguments& argument
 
 // Returns the flags that repeat a check or a request for `selector`.
 std::string format_lease_flags(const NodeSelector& selector, const Arguments& arguments) {
-  return fmt::format("{} --duration {}{}", format_selector(selector),
+  return fmt::format("{} --duration {}{}{}", format_selector(selector),
                      format_duration(arguments.get_duration("duration")),
                      arguments.is_specified("min-pieces")
                          ? " --min-pieces " + arguments.get_text("min-pieces")
-                         : "");
+                         : "",
+                     arguments.is_specified("ignore-lost-objects") ? " --ignore-lost-objects" : "");
 }
 
 std::string get_lease_state_name(const LeaseStatus& lease) {
@@ -197,7 +198,8 @@ Result<Report> run_check(AdminClient& client, const Arguments& arguments) {
   DODECA_RETURN_IF_ERROR(selector);
   CheckMaintenanceRequest request{
       *selector, arguments.get_duration("duration"), arguments.get_count("min-pieces"),
-      get_lease_owner(client.get_origin().actor, arguments.get_text("reason"))};
+      get_lease_owner(client.get_origin().actor, arguments.get_text("reason")),
+      arguments.is_specified("ignore-lost-objects")};
   const TimePoint retry_deadline =
       client.get_runtime().get_time() + get_decision_timeout(client.get_remaining_duration());
   Result<MaintenanceResponse> response = client.call_leader(request);
@@ -233,7 +235,8 @@ Result<MaintenanceResponse> send_lease_request(AdminClient& client, const Argume
       .should_wait = arguments.is_specified("wait"),
       .timeout = get_decision_timeout(client.get_remaining_duration()),
       .origin = client.get_origin(),
-      .min_piece_count = arguments.get_count("min-pieces")};
+      .min_piece_count = arguments.get_count("min-pieces"),
+      .ignores_lost_objects = arguments.is_specified("ignore-lost-objects")};
   Result<MaintenanceResponse> response =
       client.run_task(request_leases(client.get_connection(), request, client.get_deadline()));
   if (!response && (response.error().code == ErrorCode::kTimeout ||
@@ -302,7 +305,8 @@ Result<Report> run_extend(AdminClient& client, const Arguments& arguments) {
   const Result<NodeSelector> selector = get_selector(client, arguments, was_leased_with_node);
   DODECA_RETURN_IF_ERROR(selector);
   const Duration duration = arguments.get_duration("duration");
-  const auto check = client.call_leader(CheckMaintenanceRequest{*selector, duration});
+  const auto check = client.call_leader(CheckMaintenanceRequest{
+      .selector = *selector, .duration = duration, .ignores_lost_objects = true});
   DODECA_RETURN_IF_ERROR(check);
   const std::set<std::string> refused_nodes = find_unsafe_running_nodes(*check);
   ExtendMaintenanceRequest request{{.nodes = check->nodes}, duration};
@@ -456,10 +460,14 @@ Commands make_maintenance_commands() {
   return {
       make_admin_command("maintenance check", "Evaluate a lease without taking it",
                          "--rack r03 --duration 2h",
-                         add_selectors({optional_duration, reason, wait, min_pieces}), run_check),
-      make_admin_command("maintenance request", "Take a lease; exit status 0 permits the stop",
-                         "--rack r03 --duration 2h --reason 'kernel update'",
-                         add_selectors({duration, reason, wait, min_pieces}), run_request),
+                         add_selectors({optional_duration, reason, wait, min_pieces,
+                                        make_ignore_lost_objects_parameter()}),
+                         run_check),
+      make_admin_command(
+          "maintenance request", "Take a lease; exit status 0 permits the stop",
+          "--rack r03 --duration 2h --reason 'kernel update'",
+          add_selectors({duration, reason, wait, min_pieces, make_ignore_lost_objects_parameter()}),
+          run_request),
       make_admin_command("maintenance extend", "Extend leases", "--rack r03 --duration 1h",
                          add_selectors({duration}), run_extend),
       make_admin_command(

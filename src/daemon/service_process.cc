@@ -97,7 +97,8 @@ Status run_monitor_process(const std::filesystem::path& data_directory,
   marked_options.has_copied_directory = is_copied_directory(data_directory);
   if (marked_options.has_copied_directory)
     log_warning("data_directory={} is a copy, and may be outdated", data_directory.native());
-  marked_options.acceptance_observer = [&] {
+  // A copy of a running monitor's marker must not match the inode over which it is restored.
+  marked_options.acceptance_observer = [data_directory] {
     if (const Status status = write_directory_marker(data_directory); !status)
       log_warning("{}", status.error().message);
   };

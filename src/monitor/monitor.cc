@@ -30,7 +30,9 @@ namespace {
 constexpr Duration kOverviewTimeout = 4s;
 constexpr Duration kOverviewPollInterval = 20ms;
 constexpr Duration kMaxDelayBeforeWarning = 2s;
-constexpr Duration kAcceptancePollInterval = 100ms;
+// A caller repeats a request once after kUnavailable, and both attempts must precede its deadline.
+constexpr Duration kMaxDelayBeforeError = 3s;
+constexpr Duration kAcceptancePollInterval = 250ms;
 constexpr Duration kMaxForwardingTimeout = 24h;
 // A restart replays this many entries at most, each of which can copy the map.
 constexpr std::uint64_t kEntriesPerSnapshot = 256;
@@ -89,7 +91,7 @@ Task<Status> persist_change(HistoryVerifier& verifier, Epoch epoch, bool may_war
     if (response.refusal) co_return {};
   }
   const Status status = co_await verifier.persist_map_on_one_group(may_warn ? kMaxDelayBeforeWarning
-                                                                            : kMaxPersistenceTime);
+                                                                            : kMaxDelayBeforeError);
   if (!may_warn || !has_error_code(status, ErrorCode::kUnavailable)) co_return status;
   if constexpr (requires { response.durability_warning; })
     response.durability_warning = status.error().message;
@@ -121,7 +123,7 @@ class MonitorServer {
     register_all_handlers();
     scope_.spawn(leader_.run_schedulers());
     scope_.spawn(verifier_.run_surveys());
-    if (options_.acceptance_observer) scope_.spawn(report_acceptance());
+    if (options_.acceptance_observer) scope_.spawn(report_accepted_maps());
     scope_.spawn(leader_.get_monitor_reservation().run_expiry(client_));
   }
   ~MonitorServer() { map_history_.set_observer(nullptr); }
@@ -223,10 +225,12 @@ class MonitorServer {
     co_return response;
   }
 
-  Task<> report_acceptance() {
-    while (!context_.is_history_accepted)
-      co_await context_.runtime.sleep_for(kAcceptancePollInterval);
-    options_.acceptance_observer();
+  Task<> report_accepted_maps() {
+    for (Epoch reported_epoch = 0;; co_await context_.runtime.sleep_for(kAcceptancePollInterval)) {
+      if (!context_.is_history_accepted || reported_epoch == context_.map.epoch) continue;
+      reported_epoch = context_.map.epoch;
+      co_await context_.runtime.run_computation(options_.acceptance_observer);
+    }
   }
 
   Status check_map_is_current() const {

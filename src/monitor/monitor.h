@@ -30,7 +30,8 @@ struct MonitorOptions {
   CertificateSource get_certificates;  // May be empty.
   // The files may be an old copy, so the acceptance of their history needs more nodes.
   bool has_copied_directory = false;
-  // Runs once, when the nodes have accepted this monitor's history. May be empty.
+  // Runs on another thread when the nodes have accepted this monitor's history, and soon after each
+  // later map. May be empty.
   std::function<void()> acceptance_observer;
 };
 

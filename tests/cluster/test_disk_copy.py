@@ -8,7 +8,9 @@ import pytest
 from support.background_command import make_swap_flag, start_command
 from support.observed_cluster import (
     EXIT_FAILURE,
+    EXIT_REFUSED,
     ClusterFactory,
+    ObservedCluster,
     find_node,
     get_min_available_pieces,
 )
@@ -160,6 +162,18 @@ def test_new_disk_that_fails_during_the_copy_back_is_replaced_again(
         assert swap.wait_for_report()["finished_nodes"] == ["r06n01"]
 
 
+def check_leases_need_the_flag(cluster: ObservedCluster, holder: str) -> None:
+    lease = (f"--node={holder}", "--duration=1h")
+    result = cluster.run_command("maintenance", "request", *lease, check=False)
+    assert result.returncode == EXIT_REFUSED and "OBJECTS_LOST" in result.stdout
+    cluster.run_command("maintenance", "request", *lease, "--ignore-lost-objects", "--wait")
+    cluster.run_command("maintenance", "extend", *lease)
+    cluster.run_command("maintenance", "release", f"--node={holder}")
+    roll = ("maintenance", "roll", f"--node={holder}", "--exec=true", "--no-restart")
+    assert "--ignore-lost-objects" in cluster.run_command(*roll, "--dry-run").stdout
+    cluster.run_command(*roll, "--ignore-lost-objects")
+
+
 @pytest.mark.parametrize("is_down", [False, True])
 def test_swap_without_a_spare_node_keeps_the_pieces_of_lost_objects(
     start_cluster: ClusterFactory, is_down: bool
@@ -180,6 +194,8 @@ def test_swap_without_a_spare_node_keeps_the_pieces_of_lost_objects(
     if is_down:
         cluster.control_processes("kill", owners[5])
         cluster.wait_until_down(owners[5])
+    else:
+        check_leases_need_the_flag(cluster, owners[5])
     swap = ("node", "replace-disk", owners[5], make_swap_flag(cluster))
     result = cluster.run_command(*swap, check=False)
     assert result.returncode == EXIT_FAILURE and "pieces of lost objects" in result.stderr

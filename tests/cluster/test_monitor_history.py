@@ -349,6 +349,25 @@ def test_restored_monitor_files_do_not_continue_with_equally_old_nodes(
     assert access_key in cluster.run_command("key", "list").stdout
 
 
+def test_copy_of_running_monitors_is_detected_after_a_restoration_in_place(
+    cluster: ObservedCluster,
+) -> None:
+    wait_for_directory_markers(cluster)
+    paths = [cluster.get_data_directory(name) / "directory-marker" for name in FOUNDERS]
+    old_contents = {path: path.read_text() for path in paths}
+    cluster.run_command("key", "create")
+    wait_until(
+        lambda: all(path.read_text() != content for path, content in old_contents.items()),
+        "the monitors have replaced their markers",
+    )
+    cluster.control_processes("stop")
+    for path, content in old_contents.items():
+        path.write_text(content)
+    nodes = list_node_names(cluster)[:8]
+    cluster.control_processes("start", *FOUNDERS, *nodes)
+    wait_for_refusal_of_copies(cluster, nodes)
+
+
 def test_moved_monitors_need_ten_owners_only_once(cluster: ObservedCluster) -> None:
     monitors, nodes = list(FOUNDERS), list_node_names(cluster)
     wait_for_directory_markers(cluster)

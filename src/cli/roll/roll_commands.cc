@@ -228,7 +228,8 @@ Result<Report> make_plan_report(const Roll& roll, const RollState& state,
   for (const NodeSet& wave : plan_remaining_waves(map, options, state, roll.nodes)) {
     const NodeSelector selector = make_wave_selector(map, options, wave);
     const Result<MaintenanceResponse> check = operation.call_leader(CheckMaintenanceRequest{
-        selector, options.lease_duration, static_cast<std::uint32_t>(options.min_piece_count)});
+        selector, options.lease_duration, static_cast<std::uint32_t>(options.min_piece_count),
+        std::nullopt, options.ignores_lost_objects});
     DODECA_RETURN_IF_ERROR(check);
     report.json["waves"].emplace_back(convert_wave(map, wave))["safe"] = !check->refusal;
     rows.push_back({std::to_string(rows.size() + 1), std::to_string(wave.size()),
@@ -394,7 +395,8 @@ Result<Report> run_roll(AdminClient& client, const Arguments& arguments) {
                                                    ? ExpectedChange::kNone
                                                    : ExpectedChange::kRestart,
                             .may_use_spare_piece = !arguments.is_specified("min-pieces"),
-                            .settle_time = arguments.get_duration("settle-time")};
+                            .settle_time = arguments.get_duration("settle-time"),
+                            .ignores_lost_objects = arguments.is_specified("ignore-lost-objects")};
   const bool selects_monitors =
       options.selects_all || !options.selector.racks.empty() || selects_hosts(arguments);
   const auto make_usage_error = [](std::string_view message) {
@@ -472,7 +474,8 @@ Result<Report> run_replace_disk(AdminClient& client, const Arguments& arguments)
   LongOperation operation(client, arguments);
   const RollOptions options{.selector = {{name}, {}, arguments.is_specified("process-only")},
                             .expected_change = ExpectedChange::kNewDisk,
-                            .may_use_spare_piece = !arguments.is_specified("min-pieces")};
+                            .may_use_spare_piece = !arguments.is_specified("min-pieces"),
+                            .ignores_lost_objects = arguments.is_specified("no-copy")};
   const Result<Roll> roll = prepare_roll(operation, arguments, options);
   DODECA_RETURN_IF_ERROR(roll);
   const NodeId id = *roll->nodes.begin();
@@ -545,6 +548,7 @@ Commands make_roll_commands() {
       {"expect-restart", ValueType::kFlag, "Wait for a restart, which is the default"},
       {"settle-time", ValueType::kDuration, "How long a node stays leased after its command failed",
        Occurrence::kOptional, "30s"},
+      make_ignore_lost_objects_parameter(),
       {"dry-run", ValueType::kFlag, "Show the waves, and change nothing"}};
   const std::vector<Parameter> machine_parameters = make_machine_parameters();
   roll_parameters.insert(roll_parameters.begin() + 3, machine_parameters.begin(),

@@ -31,6 +31,7 @@ struct RollOptions {
   // Whether a wave may go without a spare piece where a failed machine of this roll has taken it.
   bool may_use_spare_piece = false;
   Duration settle_time{};  // For which the node of a failed command must keep running.
+  bool ignores_lost_objects = false;
 
   bool is_process_only() const { return selector.is_process_only; }
   bool selects_rack(const std::string& rack) const {

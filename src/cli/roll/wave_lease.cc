@@ -187,7 +187,8 @@ class WaveLease {
         .should_wait = true,
         .timeout = timeout,
         .origin = operation_.get_client().get_origin(),
-        .min_piece_count = static_cast<std::uint32_t>(min_piece_count_)};
+        .min_piece_count = static_cast<std::uint32_t>(min_piece_count_),
+        .ignores_lost_objects = options_.ignores_lost_objects};
     response_ =
         co_await request_leases(operation_.get_client().get_connection(), std::move(request),
                                 operation_.get_time() + timeout + kReplyTimeout);
@@ -195,7 +196,8 @@ class WaveLease {
 
   Status print_blockers(const NodeSelector& selector) {
     const Result<MaintenanceResponse> check = operation_.call_leader(CheckMaintenanceRequest{
-        selector, options_.lease_duration, static_cast<std::uint32_t>(min_piece_count_)});
+        selector, options_.lease_duration, static_cast<std::uint32_t>(min_piece_count_),
+        std::nullopt, options_.ignores_lost_objects});
     DODECA_RETURN_IF_ERROR(check);
     print_cause(check->refusal ? format_blockers(*check->refusal)
                                : "it is safe, and needs its turn in the queue and the barrier");

@@ -23,6 +23,7 @@ NodeSet find_safe_nodes(const ClusterMap& map, const LeaseSelection& selection,
                         const LeaseEvaluation& evaluation) {
   const auto is_refused = [&](NodeId id) {
     return evaluation.foreign_nodes.contains(id) ||
+           evaluation.lost_objects.requested_nodes.contains(id) ||
            evaluation.pieces.group_count_by_needed_holder.contains(id);
   };
   NodeSet candidates = selection.nodes;
@@ -127,6 +128,10 @@ LeaseEvaluation evaluate_leases(const LeaderContext& context, const FailureDetec
     evaluation.pieces.group_count_by_needed_holder.insert(source);
     evaluation.pieces.outcome = AdmissionOutcome::kUnsafe;
   }
+  if (!selection.ignores_lost_objects)
+    evaluation.lost_objects = find_lost_object_holders(map, detector, evaluation.evaluated_nodes);
+  if (!evaluation.lost_objects.requested_nodes.empty())
+    evaluation.pieces.outcome = AdmissionOutcome::kUnsafe;
   evaluation.monitors = evaluate_monitor_maintenance(
       map, add_reserved_monitor(context.get_down_monitors(), selection.reserved_monitor),
       selection.scope);
@@ -229,6 +234,8 @@ MaintenanceResponse make_lease_refusal(const LeaderContext& context,
   if (!evaluation.foreign_nodes.empty()) {
     add_foreign_lease_refusal(context, detector, evaluation.foreign_nodes, refusal);
   }
+  if (!evaluation.lost_objects.requested_nodes.empty())
+    add_lost_object_refusal(context.map, evaluation.lost_objects, refusal);
   if (refusal.code.empty()) {
     refusal = std::move(default_refusal);
   } else {

@@ -3,7 +3,7 @@
 // Whether a lease is safe now, and the answer to the operator. Nothing here changes the state.
 
 #include "map/machines.h"
-#include "monitor/leader/failure_detector.h"
+#include "monitor/leader/restoration_sources.h"
 
 namespace dodeca {
 
@@ -17,6 +17,7 @@ struct LeaseSelection {
   bool has_admitted_leases = false;
   std::optional<MonitorId> reserved_monitor;  // See MonitorReservation.
   HostSet reserved_hosts;
+  bool ignores_lost_objects = false;
 };
 
 struct LeaseEvaluation {
@@ -26,8 +27,9 @@ struct LeaseEvaluation {
   Reachability reachability;
   MaintenanceDecision pieces;
   MonitorDecision monitors;
-  bool is_pending = false;  // A selected node has a pending lease.
-  bool is_granted = false;  // Leases cover the whole selection.
+  LostObjectHolders lost_objects;  // If it has nodes, `pieces` is unsafe.
+  bool is_pending = false;         // A selected node has a pending lease.
+  bool is_granted = false;         // Leases cover the whole selection.
 };
 
 Result<LeaseSelection> resolve_lease_selection(const ClusterMap& map, const NodeSelector& selector,

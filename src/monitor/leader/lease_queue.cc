@@ -124,6 +124,7 @@ Status LeaseQueue::evaluate_request(QueueEntry& entry) const {
   DODECA_RETURN_IF_ERROR(selection);
   entry.selection = std::move(*selection);
   entry.selection.lease_owner = get_lease_owner(request.origin.actor, request.reason);
+  entry.selection.ignores_lost_objects = request.ignores_lost_objects;
   entry.selection.reserved_monitor = get_reserved_monitor();
   entry.selection.reserved_hosts = get_reserved_hosts();
   entry.selection.has_admitted_leases = entry.state.has_admitted_leases;
@@ -202,7 +203,8 @@ std::optional<QueuedRequest> LeaseQueue::make_reservation(const QueueEntry& entr
   const bool awaits_reserved_machine = std::ranges::any_of(
       find_nodes_on_hosts(map, entry.selection.reserved_hosts),
       [&](NodeId id) { return entry.evaluation.pieces.group_count_by_blocking_node.contains(id); });
-  if (!entry.state.should_wait || entry.state.ready_time || awaits_reserved_machine) {
+  if (!entry.state.should_wait || entry.state.ready_time || awaits_reserved_machine ||
+      !entry.evaluation.lost_objects.requested_nodes.empty()) {
     return std::nullopt;
   }
   QueuedRequest request{

@@ -126,6 +126,17 @@ void add_piece_refusal(const LeaderContext& context, const FailureDetector& dete
   });
 }
 
+void add_lost_object_refusal(const ClusterMap& map, const LostObjectHolders& holders,
+                             Refusal& refusal) {
+  add_cause(
+      refusal, "OBJECTS_LOST",
+      fmt::format("{} may have pieces of lost objects, which the return of {} could restore. "
+                  "Start those nodes, or delete the objects that dodeca audit names. If the "
+                  "work erases no disk, or the objects are given up, pass --ignore-lost-objects.",
+                  format_names(get_node_names(map, holders.requested_nodes)),
+                  format_names(get_node_names(map, holders.absent_nodes))));
+}
+
 void add_foreign_lease_refusal(const LeaderContext& context, const FailureDetector& detector,
                                const NodeSet& leased_nodes, Refusal& refusal) {
   std::set<std::string> owners;

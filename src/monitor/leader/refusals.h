@@ -1,7 +1,7 @@
 #pragma once
 
 #include "map/machines.h"
-#include "monitor/leader/failure_detector.h"
+#include "monitor/leader/restoration_sources.h"
 
 namespace dodeca {
 
@@ -9,6 +9,8 @@ namespace dodeca {
 void add_piece_refusal(const LeaderContext& context, const FailureDetector& detector,
                        const MaintenanceDecision& decision, const HostSet& reserved_hosts,
                        Refusal& refusal);
+void add_lost_object_refusal(const ClusterMap& map, const LostObjectHolders& holders,
+                             Refusal& refusal);
 void add_foreign_lease_refusal(const LeaderContext& context, const FailureDetector& detector,
                                const NodeSet& leased_nodes, Refusal& refusal);
 void add_monitor_refusal(const LeaderContext& context, const MonitorDecision& decision,

@@ -50,7 +50,52 @@ bool may_have_lost_objects(const ClusterMap& map, const FailureDetector& detecto
              });
 }
 
+bool has_reported_loss(const PlacementGroup& placement, const FailureDetector& detector,
+                       GroupId group) {
+  return std::ranges::any_of(placement.slots, [&](const SlotAssignment& slot) {
+    const HeartbeatRequest* heartbeat = detector.find_recent_heartbeat(slot.owner);
+    return heartbeat != nullptr && heartbeat->lost_count_by_group.contains(group);
+  });
+}
+
+// A node that is stopped under a lease has passed a barrier, which has used its pieces.
+NodeSet list_absent_holders(const ClusterMap& map, const FailureDetector& detector, GroupId group) {
+  const PlacementGroup& placement = map.get_group(group);
+  NodeSet nodes;
+  for (const auto& [slot, id] : placement.retained_holders) {
+    const NodeInfo& node = map.get_node(id);
+    if (is_retained_for_lost_objects(placement, id) && !node.is_up &&
+        (node.is_declared_lost || !node.lease)) {
+      nodes.insert(id);
+    }
+  }
+  // Without a spare node, a lost one stays the owner.
+  for (const SlotAssignment& slot : placement.slots) {
+    if (map.get_node(slot.owner).is_declared_lost && has_reported_loss(placement, detector, group))
+      nodes.insert(slot.owner);
+  }
+  return nodes;
+}
+
 }  // namespace
+
+LostObjectHolders find_lost_object_holders(const ClusterMap& map, const FailureDetector& detector,
+                                           const NodeSet& nodes) {
+  LostObjectHolders holders;
+  for (const GroupId group : get_group_ids(map)) {
+    const NodeSet absent_nodes = list_absent_holders(map, detector, group);
+    if (absent_nodes.empty()) continue;
+    for (const NodeId id : nodes) {
+      if (absent_nodes.contains(id) || map.get_node(id).is_declared_lost ||
+          !is_holder(map.get_group(group), id)) {
+        continue;
+      }
+      holders.requested_nodes.insert(id);
+      holders.absent_nodes.insert(absent_nodes.begin(), absent_nodes.end());
+    }
+  }
+  return holders;
+}
 
 std::map<NodeId, std::uint32_t> find_restoration_sources(const LeaderContext& context,
                                                          const FailureDetector& detector,

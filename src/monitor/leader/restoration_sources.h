@@ -10,4 +10,15 @@ std::map<NodeId, std::uint32_t> find_restoration_sources(const LeaderContext& co
                                                          const FailureDetector& detector,
                                                          const NodeSet& nodes);
 
+// The nodes that the restoration of lost objects would need.
+struct LostObjectHolders {
+  NodeSet requested_nodes;  // They may hold the remaining pieces.
+  NodeSet absent_nodes;     // Their return may add the missing ones.
+};
+
+// Both sets are empty unless one of `nodes` shares a group that has lost objects with an absent
+// holder.
+LostObjectHolders find_lost_object_holders(const ClusterMap& map, const FailureDetector& detector,
+                                           const NodeSet& nodes);
+
 }  // namespace dodeca

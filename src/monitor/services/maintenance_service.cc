@@ -25,6 +25,7 @@ Task<Result<MaintenanceResponse>> MaintenanceService::handle_request(
         resolve_lease_selection(context_.map, request.selector, request.min_piece_count);
     DODECA_CO_RETURN_IF_ERROR(selection);
     selection->lease_owner = request.lease_owner;
+    selection->ignores_lost_objects = request.ignores_lost_objects;
     selection->reserved_monitor = queue_.get_reserved_monitor();
     selection->reserved_hosts = queue_.get_reserved_hosts();
     const LeaseEvaluation evaluation = evaluate_leases(context_, detector_, *selection);

@@ -114,6 +114,7 @@ Task<> RandomOperator::run_request(const char* name, Request request) {
 }
 
 Task<> RandomOperator::run_maintenance(RequestMaintenanceRequest request) {
+  request.ignores_lost_objects = true;  // The barrier must then protect them.
   if (!co_await call_leader("request lease", request) || random_.draw_bool(0.4)) co_return;
   MachineList machines = cluster_.list_machines();
   std::erase_if(machines, [&](const Machine* machine) {

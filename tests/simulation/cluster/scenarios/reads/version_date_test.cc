@@ -217,6 +217,54 @@ TEST_P(AbandonedWriteDateTest, RevisionHasThePresentDate) {
 
 INSTANTIATE_TEST_SUITE_P(Offsets, AbandonedWriteDateTest, combine_with_versions(0s));
 
+// The PUT waits for the monitors, while a revision of its key starts `delay` after it.
+class SlowWriteDateTest : public VersionDateTest {
+ protected:
+  static Task<> attempt_write(Machine& gateway, ObjectKey key) {
+    TestRequester requester(gateway.process->get_time());
+    const std::unique_ptr<ObjectWriter> writer =
+        gateway.client->begin_write(std::move(key), {}, &requester);
+    std::ignore = co_await writer->commit({"slow", gateway.process->get_wall_time()});
+  }
+  static Task<> attempt_revision(Machine& gateway, WriteRecord base, WallTime& time) {
+    const auto update = [&](ObjectAttributes& attributes) {
+      attributes.modification_time = gateway.process->get_wall_time();
+      return true;
+    };
+    TestRequester requester(gateway.process->get_time());
+    const auto attributes =
+        co_await gateway.client->revise_version(base, RevisionKind::kMetadata, update, &requester);
+    if (attributes) time = attributes->modification_time;
+  }
+};
+
+TEST_P(SlowWriteDateTest, DateOfAKeyFallsByAtMostTheAgeOfAPromptWrite) {
+  Machine& writer = get_gateway(0);
+  int variant = 0;
+  for (const Duration delay : {100ms, 200ms, 400ms, 800ms, 1200ms, 2500ms}) {
+    const ObjectKey key = make_variant_key(variant++);
+    cluster_.simulator.run_task(*writer.process, write_empty_object(writer, key));
+    cluster_.simulator.run_for(200ms);
+    const WriteRecord base = read_record(key);
+    const auto partition = cluster_.add_partition({{&writer}, cluster_.get_monitors()});
+    writer.process->spawn(attempt_write(writer, key));
+    cluster_.simulator.run_for(delay);
+    WallTime revision_time;
+    get_gateway(1).process->spawn(attempt_revision(get_gateway(1), base, revision_time));
+    cluster_.simulator.run_for(std::max<Duration>(2s - delay, 200ms));
+    cluster_.remove_partition(partition);
+    cluster_.simulator.run_for(10s);
+    const WallTime time = read_record(key).version->attributes.modification_time;
+    ASSERT_NE(revision_time, WallTime());
+    EXPECT_GE(time + kMaxPromptWriteAge, revision_time) << "delay_ms=" << delay / 1ms;
+    ASSERT_TRUE(cluster_.simulator.run_task(*writer.process, writer.client->delete_object(key)));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Versions, SlowWriteDateTest,
+                         testing::Values(std::tuple(Duration(), kFeatureVersion4),
+                                         std::tuple(Duration(), kFeatureVersion5)));
+
 class ResurfacedWriteDateTest : public VersionDateTest {
  protected:
   static Task<> write_unsaved_version(Machine& gateway, ObjectKey key, bool is_deletion) {

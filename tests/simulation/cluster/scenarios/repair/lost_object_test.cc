@@ -63,7 +63,9 @@ class LostObjectTest : public testing::Test {
   }
   bool request_lease(const Machine& node) {
     const NodeSelector selector{.nodes = {node.name}};
-    return !cluster_.call_leader(RequestMaintenanceRequest{selector, 1h}).value().refusal;
+    const RequestMaintenanceRequest request{
+        .selector = selector, .duration = 1h, .ignores_lost_objects = true};
+    return !cluster_.call_leader(request).value().refusal;
   }
   void replace_disks(const MachineList& nodes) {
     for (Machine* node : nodes) cluster_.replace_disk(*node, {});

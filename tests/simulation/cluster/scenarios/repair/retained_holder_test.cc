@@ -1,7 +1,6 @@
 #include "map/admission.h"
 #include "simulation/cluster/harness/monitor_state_editor.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
-#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -9,6 +8,11 @@ namespace {
 constexpr ShardId kShard{GroupId{0}, 0};
 constexpr int kOldObjectCount = 40;
 constexpr std::size_t kObjectSize = 80'000;
+
+// With the flag, a refusal is due to the pieces that the node itself can restore.
+RequestMaintenanceRequest make_lease_request(NodeSelector selector) {
+  return {.selector = std::move(selector), .duration = 1h, .ignores_lost_objects = true};
+}
 
 // One group, with three spare nodes in each rack.
 class RetainedHolderTest : public testing::Test {
@@ -52,7 +56,7 @@ class RetainedHolderTest : public testing::Test {
   Machine& save_object_between_two_rebuilds() {
     set_setting("rebuild_bytes_per_second", "1KiB/s");
     const NodeSelector selector{.nodes = {owners_[10]->name, owners_[11]->name}};
-    EXPECT_FALSE(cluster_.call_leader(RequestMaintenanceRequest{selector, 1h}).value().refusal);
+    EXPECT_FALSE(cluster_.call_leader(make_lease_request(selector)).value().refusal);
     kill_nodes({owners_[10], owners_[11]});
     kill_owner_until_replaced();
     cluster_.simulator.run_for(1s);
@@ -92,9 +96,16 @@ class RetainedHolderTest : public testing::Test {
   // Requires: `holder` has a lease, and a piece that the owners have not fetched.
   void expect_request_waits_for_restoration(Machine& holder) {
     const NodeSelector selector{.nodes = {holder.name}};
-    EXPECT_TRUE(cluster_.call_leader(CheckMaintenanceRequest{selector, 1h}).value().refusal);
-    const RequestMaintenanceRequest request{
-        .selector = selector, .duration = 1h, .should_wait = true, .timeout = 30s};
+    EXPECT_TRUE(cluster_
+                    .call_leader(CheckMaintenanceRequest{
+                        .selector = selector, .duration = 1h, .ignores_lost_objects = true})
+                    .value()
+                    .refusal);
+    const RequestMaintenanceRequest request{.selector = selector,
+                                            .duration = 1h,
+                                            .should_wait = true,
+                                            .timeout = 30s,
+                                            .ignores_lost_objects = true};
     ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
     cluster_.replace_disk(holder, {});
     cluster_.simulator.run_for(10s);
@@ -189,7 +200,7 @@ TEST_F(RetainedHolderTest, ReturnedNodeIsRetainedUntilTheOwnerReachesIt) {
   EXPECT_EQ(cluster_.read_object("saved").value_or(0), kObjectSize);
 }
 
-TEST_F(RetainedHolderTest, LostObjectBlocksNoLeaseOfItsHolders) {
+TEST_F(RetainedHolderTest, IgnoredLostObjectBlocksNoLeaseOfItsHolders) {
   lose_object_by_declaration();
   Machine& source = get_owner();
   ASSERT_TRUE(cluster_.change_node(NodeAction::kDrain, source));
@@ -197,7 +208,7 @@ TEST_F(RetainedHolderTest, LostObjectBlocksNoLeaseOfItsHolders) {
   ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
   for (const Machine* holder : {&source, owners_[0], owners_[3]}) {
     ASSERT_TRUE(is_holder_in_map(*holder));
-    const RequestMaintenanceRequest request{{.nodes = {holder->name}}, 1h};
+    const RequestMaintenanceRequest request = make_lease_request({.nodes = {holder->name}});
     EXPECT_FALSE(cluster_.call_leader(request).value().refusal) << holder->name;
   }
 }
@@ -206,10 +217,25 @@ TEST_F(RetainedHolderTest, DiskSwapUnderALeaseKeepsALostObjectRestorable) {
   lose_object_by_declaration();
   Machine& holder = *owners_[3];
   const RequestMaintenanceRequest request{{.nodes = {holder.name}}, 1h};
-  if (!cluster_.call_leader(request).value().refusal) cluster_.replace_disk(holder, {});
+  const std::optional<Refusal> refusal = cluster_.call_leader(request).value().refusal;
+  if (!refusal) cluster_.replace_disk(holder, {});
   for (Machine* node : {&holder, owners_[0]}) cluster_.start_machine(*node);
   cluster_.simulator.run_for(20s);
-  EXPECT_KNOWN_BUG("L33", cluster_.read_object("saved").value_or(0) == kObjectSize);
+  EXPECT_EQ(cluster_.read_object("saved").value_or(0), kObjectSize);
+  EXPECT_EQ(refusal.value_or(Refusal()).code, "OBJECTS_LOST");
+  EXPECT_FALSE(cluster_.call_leader(request).value().refusal);
+}
+
+TEST_F(RetainedHolderTest, DeletionOfTheLostObjectEndsTheWaitForALease) {
+  lose_object_by_declaration();
+  RequestMaintenanceRequest request{.selector = {.nodes = {owners_[3]->name}},
+                                    .duration = 1h,
+                                    .should_wait = true,
+                                    .timeout = 10s};
+  ASSERT_TRUE(cluster_.call_leader(request).value().refusal);
+  ASSERT_TRUE(cluster_.delete_object("saved"));
+  request.timeout = 100s;
+  EXPECT_FALSE(cluster_.call_leader(request, 2min).value().refusal);
 }
 
 TEST_F(RetainedHolderTest, RequestCanBeRepeatedForAHolderThatWasStoppedAfterItsBarrier) {
@@ -218,7 +244,7 @@ TEST_F(RetainedHolderTest, RequestCanBeRepeatedForAHolderThatWasStoppedAfterItsB
   ASSERT_TRUE(cluster_.change_node(NodeAction::kDrain, source));
   ASSERT_TRUE(cluster_.wait_until([&] { return &get_owner() != &source; }, 30s));
   ASSERT_TRUE(cluster_.wait_for_all_pieces(30s));
-  const RequestMaintenanceRequest request{{.nodes = {source.name}}, 1h};
+  const RequestMaintenanceRequest request = make_lease_request({.nodes = {source.name}});
   ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
   kill_nodes({&source});
   ASSERT_TRUE(cluster_.wait_until([&] { return !is_up_in_map(source); }, 30s));
@@ -231,7 +257,7 @@ TEST_F(RetainedHolderTest, LeaseOfAReturnedNodeFollowsTheRestorationOfTheObject)
   Machine& holder = *owners_[0];
   start_behind_partition(holder, 2s);
 
-  const RequestMaintenanceRequest request{{.nodes = {holder.name}}, 1h};
+  const RequestMaintenanceRequest request = make_lease_request({.nodes = {holder.name}});
   ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
   cluster_.replace_disk(holder, {});
   cluster_.simulator.run_for(10s);
@@ -243,7 +269,7 @@ TEST_F(RetainedHolderTest, ReturnedNodeGetsNoLeaseByGoingDownAgain) {
   Machine& holder = *owners_[0];
   start_behind_partition(holder, 1h);
 
-  const RequestMaintenanceRequest request{{.nodes = {holder.name}}, 1h};
+  const RequestMaintenanceRequest request = make_lease_request({.nodes = {holder.name}});
   const std::optional<Refusal> refusal = cluster_.call_leader(request).value().refusal;
   ASSERT_FALSE(is_up_in_map(holder));
   ASSERT_TRUE(refusal);
@@ -259,7 +285,7 @@ TEST_F(RetainedHolderTest, ReturnedNodeGetsNoLeaseByGoingDownAgain) {
 TEST_F(RetainedHolderTest, RepeatedRequestOfANodeThatReturnedUnderItsLeaseLosesNoObject) {
   lose_object_by_declaration();
   Machine& holder = *owners_[0];
-  const RequestMaintenanceRequest request{{.nodes = {holder.name}}, 1h};
+  const RequestMaintenanceRequest request = make_lease_request({.nodes = {holder.name}});
   ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
   start_behind_partition(holder, 2s);
 
@@ -272,7 +298,7 @@ TEST_F(RetainedHolderTest, ExtendedLeaseOfAReturnedNodeIsSafeOnlyAfterTheRestora
   lose_object_by_declaration();
   Machine& holder = *owners_[0];
   const NodeSelector selector{.nodes = {holder.name}};
-  ASSERT_FALSE(cluster_.call_leader(RequestMaintenanceRequest{selector, 1h}).value().refusal);
+  ASSERT_FALSE(cluster_.call_leader(make_lease_request(selector)).value().refusal);
   start_behind_partition(holder, 2s);
   ASSERT_TRUE(cluster_.call_leader(ExtendMaintenanceRequest{selector, 2h}));
   expect_request_waits_for_restoration(holder);
@@ -281,7 +307,7 @@ TEST_F(RetainedHolderTest, ExtendedLeaseOfAReturnedNodeIsSafeOnlyAfterTheRestora
 TEST_F(RetainedHolderTest, LeaseOfAReturnedNodeDoesNotBecomeSafeByAStall) {
   lose_object_by_declaration();
   Machine& holder = *owners_[0];
-  const RequestMaintenanceRequest request{{.nodes = {holder.name}}, 1h};
+  const RequestMaintenanceRequest request = make_lease_request({.nodes = {holder.name}});
   ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
   start_behind_partition(holder, 2s);
   holder.process->pause();
@@ -296,8 +322,11 @@ TEST_F(RetainedHolderTest, LeaseOfAReturnedNodeDoesNotBecomeSafeByAStall) {
 TEST_F(RetainedHolderTest, LeaseOfAReturnedNodeIsSafeOnceTheLossIsProvenAgain) {
   lose_object_by_declaration();
   Machine& holder = *owners_[0];
-  const RequestMaintenanceRequest request{
-      .selector = {.nodes = {holder.name}}, .duration = 1h, .should_wait = true, .timeout = 30s};
+  const RequestMaintenanceRequest request{.selector = {.nodes = {holder.name}},
+                                          .duration = 1h,
+                                          .should_wait = true,
+                                          .timeout = 30s,
+                                          .ignores_lost_objects = true};
   ASSERT_FALSE(cluster_.call_leader(request).value().refusal);
   cluster_.replace_disk(holder, {});
   start_behind_partition(holder, 2s);
@@ -360,7 +389,7 @@ class ReturnedOwnerTest : public RetainedHolderTest {
   }
 
   Machine& holder_ = *owners_[0];
-  const RequestMaintenanceRequest request_{{.nodes = {holder_.name}}, 1h};
+  const RequestMaintenanceRequest request_ = make_lease_request({.nodes = {holder_.name}});
 };
 
 TEST_F(ReturnedOwnerTest, RepeatedRequestWaitsForTheRestoration) {
