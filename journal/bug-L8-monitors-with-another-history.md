@@ -133,8 +133,9 @@ serves an upgrade, and is the remedy for moved monitors whose groups lack 10 own
 **Tests.** `test_restored_monitor_files_do_not_continue_with_equally_old_nodes` and `test_moved_monitors_need_ten_owners_only_once`. The expected failure now deletes the marker, and so stands for a copied disk.
 
 The first version replaced the marker once per start. A model-run reviewer copied the directories of running monitors and restored them in place, which kept the inode, and a revoked key returned.
-`test_copy_of_running_monitors_is_detected_after_a_restoration_in_place` covers that.
+`test_copy_of_running_monitors_is_detected_after_a_restoration_in_place` covers that. It also accepted a copy if no node had answered yet, because the minimum over no nodes was 12.
+That failed 3 of 14 runs of the first test, which now starts the monitors before the nodes.
 
-**Cost.** The first cold start on moved directories needs 10 owners of every group instead of 8 of one. A monitor replaces a small file up to 4 times per second, on another thread and without a sync.
+**Cost.** The first cold start on moved directories needs 10 owners of every group instead of 8 of one. A monitor replaces and syncs a small file after a new map, up to 4 times per second, on another thread.
 
 **Not detected.** A copied disk; a restoration of `raft.log` alone; an old directory that is renamed back; and restored followers whose leader is an equally old original.

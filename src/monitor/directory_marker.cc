@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -30,12 +31,16 @@ bool is_copied_directory(const std::filesystem::path& directory) {
 Status write_directory_marker(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / kDirectoryMarkerName;
   const std::filesystem::path temporary_path = path.native() + ".tmp";
-  std::ofstream file(temporary_path);
-  file << describe_inode(temporary_path) << '\n';
-  file.close();
-  std::error_code error;
-  if (file) std::filesystem::rename(temporary_path, path, error);
-  if (file && !error) return {};
+  const int descriptor =
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+  if (descriptor >= 0) {
+    const std::string content = describe_inode(temporary_path) + '\n';
+    const bool is_written =
+        write(descriptor, content.data(), content.size()) == std::ssize(content) &&
+        fsync(descriptor) == 0;
+    close(descriptor);
+    if (is_written && rename(temporary_path.c_str(), path.c_str()) == 0) return {};
+  }
   return make_error(ErrorCode::kIoError, "cannot write file={}", path.native());
 }
 

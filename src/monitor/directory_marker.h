@@ -13,8 +13,7 @@ inline constexpr const char* kDirectoryMarkerName = "directory-marker";
 
 // Returns false if `directory` has no marker.
 bool is_copied_directory(const std::filesystem::path& directory);
-// Replaces the marker by a new inode. It does not sync: the former marker is valid or errs toward
-// a copy, and an empty one counts as none.
+// Replaces the marker by a new inode. It blocks. A power loss leaves the former or the new one.
 Status write_directory_marker(const std::filesystem::path& directory);
 
 }  // namespace dodeca

@@ -340,7 +340,9 @@ def test_restored_monitor_files_do_not_continue_with_equally_old_nodes(
     cluster.control_processes("stop")
     copy_directories(cluster, monitors, "", ".original")
     copy_directories(cluster, restored_names, ".old", "")
-    cluster.control_processes("start", *restored_names)
+    cluster.control_processes("start", *monitors)
+    wait_for_refusal_of_copies(cluster, [])
+    cluster.control_processes("start", *nodes[:8])
     wait_for_refusal_of_copies(cluster, nodes[:8])
 
     cluster.control_processes("stop")

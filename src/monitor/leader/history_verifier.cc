@@ -197,7 +197,7 @@ OwnerCountRange HistoryVerifier::count_consenting_owners(NodeSet nodes) const {
   for (const NodeId node : get_node_ids(context_.map)) {
     if (context_.map.get_node(node).is_declared_lost) nodes.insert(node);
   }
-  return nodes.empty() ? OwnerCountRange() : count_owners_per_group(context_.map, nodes);
+  return nodes.empty() ? OwnerCountRange{0, 0} : count_owners_per_group(context_.map, nodes);
 }
 
 bool HistoryVerifier::is_history_accepted() {
