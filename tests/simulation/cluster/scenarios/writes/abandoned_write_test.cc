@@ -505,6 +505,29 @@ TEST_F(DelayedWriteTest, DoesNotUndoALaterDeletionThatIsCollectedAndForgotten) {
   EXPECT_TRUE(run_delayed_write(Kind::kPut));
 }
 
+TEST_F(DelayedWriteTest, NewGatewayWritesAnAbsentKeyThatTheOwnersHaveForgotten) {
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "3s"}));
+  ASSERT_TRUE(write_promptly(Kind::kDeletion, ""));
+  cluster_.simulator.run_for(1min);
+  ASSERT_FALSE(run_task(operator_.client->get_highest_version(target_.key)).value());
+  ASSERT_TRUE(cluster_.call_leader(SetSettingRequest{"max_write_duration", "6h"}));
+  cluster_.crash_machine(gateway_, CrashMode::kKill);
+  cluster_.start_machine(gateway_);
+  ASSERT_TRUE(cluster_.simulator.run_until(
+      [&] { return gateway_.connection && gateway_.connection->get_map()->epoch > 0; }, 10s));
+  receive_request();
+  restart_owners();
+  EXPECT_TRUE(run_delayed_write(Kind::kPut));
+}
+
+TEST_F(DelayedWriteTest, SuspendedVersioningRefusesNoPartThatTheOwnersHaveForgotten) {
+  set_versioning(true);
+  set_versioning(false);
+  receive_request();
+  restart_owners();
+  EXPECT_TRUE(run_delayed_write(Kind::kPart));
+}
+
 TEST_F(DelayedWriteTest, DoesNotUndoAForgottenRemovalOfAnAbsentNullVersion) {
   set_versioning(true);
   set_versioning(false);
