@@ -45,7 +45,8 @@ A repeated request commits one epoch. A script that releases a lease as another 
 
 `extend` was at first never refused, because it also holds back the rebuild of stopped nodes. It only warned, so `extend && reboot` could leave 9 pieces, and a running node stayed
 excluded from writes. An unsafe `extend` now extends the stopped nodes, and exits with status 3 for those that run (`test_unsafe_extension_is_refused_for_running_nodes`). Refusing all of it would
-rebuild a stopped rack because one of its nodes runs. The extension now follows the check, which usually takes 0.5 s and at most 8 s. A roll still extends its own leases without a check: its commands are already running.
+rebuild a stopped rack because one of its nodes runs. The extension of a running node now follows the check, which usually takes 0.5 s and at most 8 s.
+At first that of a stopped node did too, so a check that timed out extended nothing, which a model-run reviewer showed. Only the reviewer's script covers that order: a test would depend on a timeout of 2 s. A roll still extends its own leases without a check: its commands are already running.
 
 We rejected counting several holders per node, which needs a new map format and would not protect a cluster during its
 upgrade. We also rejected a tolerance for quick repetitions, because a restarted leader does not know the age of a lease.

@@ -17,3 +17,4 @@ and the leader ignored them for leases. `GatewaysThatCanOpenNoConnectionStayRead
 **Cost, counted.** One connection without a handshake per gateway and node for a lease request or check, and at most one in 10 s. The gateway's main thread opens it, which serves no client.
 
 **Limits.** A rule that is added within 10 s after a probe is found only by a later one. Without a lease request or check, the status does not show such a firewall.
+After one, it counts those nodes as unavailable, although the open connections may still serve every request.

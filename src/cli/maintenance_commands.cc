@@ -290,34 +290,47 @@ void add_monitor_reservation(Report& report, const LeaseListResponse& response) 
                                                       std::chrono::system_clock::now()));
 }
 
-// Returns the nodes whose extension would permit an unsafe stop. The lease of a stopped node is
-// always extended, because it holds back a rebuild.
-std::set<std::string> find_unsafe_running_nodes(const MaintenanceResponse& check) {
-  std::set<std::string> names;
-  if (!check.refusal) return names;
-  for (const LeaseStatus& lease : check.leases) {
-    if (lease.is_up && lease.state == LeaseState::kGranted) names.insert(lease.node);
-  }
-  return names;
+// Extends the leases of `names`, if there are any, and adds them to `extended`.
+Status extend_named_leases(AdminClient& client, std::vector<std::string> names, Duration duration,
+                           LeaseListResponse& extended) {
+  if (names.empty()) return {};
+  const auto response = client.call_leader(ExtendMaintenanceRequest{{std::move(names)}, duration});
+  DODECA_RETURN_IF_ERROR(response);
+  extended.epoch = response->epoch;
+  std::ranges::copy(response->leases, std::back_inserter(extended.leases));
+  std::ranges::sort(extended.leases, {}, &LeaseStatus::node);
+  return {};
 }
 
 Result<Report> run_extend(AdminClient& client, const Arguments& arguments) {
   const Result<NodeSelector> selector = get_selector(client, arguments, was_leased_with_node);
   DODECA_RETURN_IF_ERROR(selector);
   const Duration duration = arguments.get_duration("duration");
+  const Result<MapPointer> map = client.fetch_map();
+  DODECA_RETURN_IF_ERROR(map);
+  const Result<NodeSet> nodes = resolve_node_selector(**map, *selector);
+  DODECA_RETURN_IF_ERROR(nodes);
+  std::vector<std::string> stopped_nodes;
+  std::vector<std::string> running_nodes;
+  for (const NodeId id : *nodes) {
+    const NodeInfo& node = (*map)->get_node(id);
+    DODECA_RETURN_IF_ERROR(check_granted_lease(node));
+    (node.is_up ? running_nodes : stopped_nodes).push_back(node.name);
+  }
+  // The lease of a stopped node holds back a rebuild, so it does not depend on the check.
+  LeaseListResponse extended{(*map)->epoch};
+  DODECA_RETURN_IF_ERROR(extend_named_leases(client, stopped_nodes, duration, extended));
   const auto check = client.call_leader(CheckMaintenanceRequest{
       .selector = *selector, .duration = duration, .ignores_lost_objects = true});
   DODECA_RETURN_IF_ERROR(check);
-  const std::set<std::string> refused_nodes = find_unsafe_running_nodes(*check);
-  ExtendMaintenanceRequest request{{.nodes = check->nodes}, duration};
-  std::erase_if(request.selector.nodes,
-                [&](const std::string& name) { return refused_nodes.contains(name); });
-  const Result<LeaseListResponse> response = request.selector.nodes.empty()
-                                                 ? LeaseListResponse{check->epoch}
-                                                 : client.call_leader(request);
-  DODECA_RETURN_IF_ERROR(response);
-  Report report = make_lease_list_report(*response);
-  report.add_line("Extended {}.", format_count(response->leases.size(), "lease"));
+  std::vector<std::string> refused_nodes;
+  for (const LeaseStatus& lease : check->leases) {
+    if (check->refusal && lease.is_up && std::erase(running_nodes, lease.node) > 0)
+      refused_nodes.push_back(lease.node);
+  }
+  DODECA_RETURN_IF_ERROR(extend_named_leases(client, running_nodes, duration, extended));
+  Report report = make_lease_list_report(extended);
+  report.add_line("Extended {}.", format_count(extended.leases.size(), "lease"));
   report.json["safe"] = !check->refusal;
   if (!refused_nodes.empty()) {
     // The text of a refusal would say that nothing was changed.
@@ -325,15 +338,14 @@ Result<Report> run_extend(AdminClient& client, const Arguments& arguments) {
     add_refusal(report, *check->refusal, check->epoch);
     report.text = text;
     report.add_line("Refused ({}) for the nodes that still run: {}. {}", check->refusal->code,
-                    format_names({refused_nodes.begin(), refused_nodes.end()}),
-                    check->refusal->message);
+                    format_names(refused_nodes), check->refusal->message);
     report.add_line("Do not stop them. For the blocking nodes, run: dodeca maintenance check {}",
                     format_selector(*selector));
   } else if (check->refusal) {
     report.add_line("Warning: stop no further process under this lease. {}",
                     check->refusal->message);
   }
-  add_lease_table(report, response->leases);
+  add_lease_table(report, extended.leases);
   return report;
 }
 
