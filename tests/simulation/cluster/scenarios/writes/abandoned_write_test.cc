@@ -501,6 +501,7 @@ TEST_F(DelayedWriteTest, DoesNotUndoALaterDeletionThatIsCollectedAndForgotten) {
   EXPECT_EQ(read_label(), "deleted");
 
   receive_request();
+  cluster_.simulator.run_for(1s);
   restart_owners();
   EXPECT_TRUE(run_delayed_write(Kind::kPut));
 }
@@ -516,6 +517,7 @@ TEST_F(DelayedWriteTest, NewGatewayWritesAnAbsentKeyThatTheOwnersHaveForgotten) 
   ASSERT_TRUE(cluster_.simulator.run_until(
       [&] { return gateway_.connection && gateway_.connection->get_map()->epoch > 0; }, 10s));
   receive_request();
+  cluster_.simulator.run_for(1s);
   restart_owners();
   EXPECT_TRUE(run_delayed_write(Kind::kPut));
 }
@@ -524,6 +526,7 @@ TEST_F(DelayedWriteTest, SuspendedVersioningRefusesNoPartThatTheOwnersHaveForgot
   set_versioning(true);
   set_versioning(false);
   receive_request();
+  cluster_.simulator.run_for(1s);
   restart_owners();
   EXPECT_TRUE(run_delayed_write(Kind::kPart));
 }
