@@ -684,6 +684,10 @@ TEST_F(ContendedKeyTest, FewRevisionsDoNotSlowThePutsSeveralfold) {
   EXPECT_KNOWN_BUG("H111", 2 * success_counts_[Kind::kPut] > put_count);
 }
 
+Task<> put_continuously(Machine& gateway, Target target, const bool& has_ended) {
+  while (!has_ended) EXPECT_TRUE(co_await run_write(gateway, target, Kind::kPut, "put", nullptr));
+}
+
 // Without a requester, the revision has no position in the queue, so the PUTs do not wait for it.
 TEST_F(ContendedKeyTest, RevisionEndsWithoutAnEffectIfEachBaseIsReplaced) {
   for (const bool is_versioned : {false, true}) {
@@ -691,11 +695,7 @@ TEST_F(ContendedKeyTest, RevisionEndsWithoutAnEffectIfEachBaseIsReplaced) {
     cluster_.simulator.get_network().set_host_delay(operator_.address.host, 10ms);
     bool has_ended = false;
     Machine& writer = *cluster_.get_gateways()[0];
-    const auto write_continuously = [&]() -> Task<> {
-      while (!has_ended)
-        EXPECT_TRUE(co_await run_write(writer, target_, Kind::kPut, "put", nullptr));
-    };
-    writer.process->spawn(write_continuously());
+    writer.process->spawn(put_continuously(writer, target_, has_ended));
     const Status status = run_task(run_write(operator_, target_, Kind::kRevision, "tag", nullptr));
     has_ended = true;
     cluster_.simulator.run_for(1s);
