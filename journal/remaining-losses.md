@@ -18,24 +18,35 @@ A model-made survey of the journal listed them. This is the outcome of each. "No
 | Suspected: versioning differs from its model | Testers found L119 to L124 in versioning, which are fixed. The model's variants were not added |
 | A write that a proxy holds (L17) | [No fix is possible](bug-L17-abandoned-copy.md#what-remains). Refusing an old `x-amz-date` would keep a client with a slow clock from overwriting its own objects |
 | A closed presigned upload is dropped or stored wrongly (L30, L41) | No fix is possible: [L30](bug-L30-ffmpeg-upload-is-discarded.md#why-the-rest-has-no-fix), [L103](bug-L103-delayed-request-undoes-a-later-one.md#two-cases-without-a-fix). Keeping the loser as a version was not attempted |
-| Restored monitors with equally old nodes (L8) | [No fix is possible](bug-L8-monitors-with-another-history.md#what-no-fix-can-remove) for copied disks. Detecting copied files was not attempted: it would also stop a cluster whose monitors were moved to new disks while it was off |
-| Leases of a lost object's holders (L33) | Open: a refusal was [tried and not kept](bug-L33-lease-of-a-retained-holder.md#the-other-holders). `node replace-disk` now refuses such a disk also without a spare node |
-| The last 30 s after a crash of all nodes and the loss of all monitors (M34) | Open, not attempted. `persist_map_on_nodes` would serve, at a heartbeat interval per command and lease, and would fail `config set` on full disks |
-| `--trust-disks`, `accept-loss` and the loss of all indexes (U2, U9) | Open, not attempted. Each is beyond P1, and needs the operator's consent |
-| Clients that ignore a failure (L21, L25, L32, L38), or mix versions across ranges | Defects of those clients. Chunked downloads for L38 were not attempted |
-| Dates (U4) | Wrong clocks are fixed as [L116](bug-L116-one-clock-dates-objects.md). A slow PUT's date and two versions of one second are unchanged |
+| Restored monitors with equally old nodes (L8) | Fixed for [copied directories](bug-L8-monitors-with-another-history.md#copied-files). [No fix is possible](bug-L8-monitors-with-another-history.md#what-no-fix-can-remove) for copied disks |
+| Leases of a lost object's holders (L33) | [Fixed](bug-L33-lease-of-a-retained-holder.md#the-other-holders): refused without a flag |
+| The last 30 s after a crash of all nodes and the loss of all monitors (M34) | [Fixed](bug-M34-recovery-loses-a-lease.md#a-crash-of-all-nodes) |
+| `--trust-disks` with 3 old disks (U2) | The hidden writes are now [kept and reported](bug-U2-recovery-from-an-old-map.md#with---trust-disks). The command cannot see the switch, as that file shows |
+| `accept-loss` with two owners (U9) | No fix is possible. Two owners that missed a deletion have the same disks as two owners of a key that was never deleted, and the other ten are gone. The group stays closed by default |
+| The loss of all indexes (U9) | Open. We kept each key's last tombstone instead of collecting it: the test's group then reopened by itself, but the tombstones stayed for good, and all 17 `CollectionTest` scenarios failed. A list of the dead records of each segment would be bounded. It needs a new stored format and a write for each overwrite, and was not attempted. The group stays closed by default |
+| Clients that ignore a failure (L21, L25, L32, L38), or mix versions across ranges | L38 is fixed for the clients that [any ending reaches](bug-L38-failed-download-looks-complete.md#every-ending-with-the-real-clients), except behind a proxy; chunks were tried and rejected. No ending makes [awscli or mc](bug-L25-awscli-ignores-a-reset.md#a-gateway-that-dies) report their failure. The rest are defects of those clients |
+| Dates (U4) | Wrong clocks are fixed as [L116](bug-L116-one-clock-dates-objects.md). A slow PUT no longer replaces a write that arrived 250 ms later: in `SlowWriteDateTest`, with delays of 0.1 to 2.5 s, the date fell by at most 109 ms, and at feature version 5 never |
+| Two versions of one second (U4) | [No fix is possible](date-rule.md#two-versions-of-one-second-l104). We ran the strict rule, which fails `If-Unmodified-Since` for a shared second: clients then got 412 for the date that they had just read, and over 30 scenarios failed. S3 passes both versions too |
 | The usage counts an overwritten version after a missed notice | Unchanged. The manual says that it counts until the nodes free it |
+
+## Further rows on the monitors
+
+| Case | Outcome |
+|---|---|
+| A snapshot of 64 MiB cannot be sent | Fixed at its cause. Only the bucket names of keys had no sufficient limit: 10,000 keys could have 255 MB, which also the map could not carry. They now have 8 MiB (`KeyLimitTest`). By counting, keys, policies and settings then have under 32 MiB. We did not run a cluster at all limits |
+| A sole founder on an empty disk founds a second group | Open as [H112](bug-H112-sole-founder-founds-a-second-group.md) |
+| After a restart, 3 of 5 monitors are no quorum | Required for old disks. With a plain majority, seed 0 of `CoreSimulationTest` had a member that could win without a committed entry. The nodes' maps cannot vouch for a lost vote or for entries that create no map, so `monitor recover` remains the way out |
+| A revoked key on a cut-off gateway (U5) | [2 s instead of 15](bug-U2-U5-U8-monitor-leads.md#u5-the-delay-on-a-cut-off-gateway) |
+| Removals are forgotten after 500 events | Fixed for [the playbook](bug-O11-playbook-waits-for-absent-nodes.md). A repeated removal of a key, user or monitor then says that the name is unknown, which is true |
 
 ## Expected failures
 
 | Id | Test |
 |---|---|
-| M34 | `RolledBackWitnessTest.KeepsASettingThatPrecedesACrashOfAllMachines` |
 | L8 | `test_equally_old_monitors_and_nodes_continue_the_old_history_until_the_remedy` |
-| L33 | `RetainedHolderTest.DiskSwapUnderALeaseKeepsALostObjectRestorable` |
 | U2 | `RolledBackWitnessTest.ThreeTrustedOldDisksHideNoSwitchWithASavedWrite` |
 | U9 | `LostObjectTest.GroupThatReopensWithTwoOwnersKeepsADeletion`, `IndexLossScenarioTest.LossOfAllIndexesRequiresTheSetting` |
 | L38 | `test_incomplete_download_looks_complete_without_a_length_check` |
-| U4 | `VersionDateTest.OverwriteInTheSameSecondFailsIfUnmodifiedSince`; none for the slow PUT |
+| U4 | `VersionDateTest.OverwriteInTheSameSecondFailsIfUnmodifiedSince` |
 
 L21 and L25 have none, because only a change of those clients could make one pass. Neither has a disk that ignores flushes.
