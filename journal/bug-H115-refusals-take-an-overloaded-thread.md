@@ -22,7 +22,7 @@ No run marked a node down, and each had 12 pieces at the first check after the l
 | The unread body of each refused upload got as many reads as an admitted one | Discarding it is background work, of about 1 MiB per iteration | `BodiesOfRefusedUploadsAreDiscardedAsBackgroundWork` |
 
 **Cost.** A saturated thread refuses only about half as many requests per second as it has connections, so the rest waits in the clients: their median was 4 to 14 s, where small PUTs had been refused within 60 ms.
-A client that sends its whole body before it reads can get a reset instead of the 503.
+A client that sends its whole body before it reads waits longer for its error. A model-run reviewer saw 96 of 96 get a reset instead, so the wait for a turn now extends the 5 s of the discard, by up to 60 s.
 
 **Open.** On a saturated thread, refusing twice the peak of cached GETs would take all of its time, so no rule can both refuse the rest and keep 80%. It also serves about 1,000 concurrent reads at two thirds of the
 rate of 256. A lower limit was not tried, because it could outlast the overload on a cluster with a high latency. No test is marked as expected to fail, since the figure is a ratio of speeds.

@@ -20,6 +20,10 @@ Leaving them unread would make them count as held, so writes would get 503.
 
 **Cost and limit.** A gateway with 8 GiB has 16,384 connections in all, instead of that many per thread. A first read can have 256 KiB, so waiting uploads without `Expect` can take twice the estimate (by reading).
 
+**A fault of the fix,** which a model-run reviewer found. At the limit, a new connection replaced one whose next request was in transit, and that client replaced another. With 3,000 busy connections in 1 GiB, 98% of
+the GETs got a close. A connection must now have been idle for 0.5 s. Otherwise the new one waits, and others end with their next response (`ActiveConnectionAtTheLimitEndsOnlyAfterAResponse`).
+A flood of silent connections can so delay accepts, if it opens over twice the limit per second (by reading).
+
 ## The other counts
 
 12 nodes and 3 monitors, one run each. No node was marked down, and no iteration of a node's event loop took over 0.05 s.

@@ -409,13 +409,16 @@ Task<> HttpConnection::send_close_message() {
 // Closing a socket with unread input resets it, which can destroy the response at the client.
 Task<> HttpConnection::close_gracefully(TimePoint min_deadline) {
   stream_->close_output();
-  const TimePoint deadline = std::max(min_deadline, runtime_.get_time() + kLingerTimeout);
+  TimePoint deadline = std::max(min_deadline, runtime_.get_time() + kLingerTimeout);
+  const TimePoint max_deadline = deadline + kBodyTimeout;
   while (runtime_.get_time() < deadline) {
     const Result<Buffer> bytes = co_await stream_->read(deadline);
     if (!bytes || bytes->empty()) break;
+    const TimePoint wait_start_time = runtime_.get_time();
     // The bodies of many refused uploads would otherwise take the thread from the admitted ones.
     co_await runtime_.get_scheduler().wait_for_turn(
         WorkClass::kMaintenance, WorkScheduler::compute_cost(1, 2 * bytes->size()));
+    deadline = std::min(deadline + (runtime_.get_time() - wait_start_time), max_deadline);
   }
 }
 

@@ -5,8 +5,7 @@
 namespace dodeca {
 namespace {
 
-// A client that has just connected, or just got a response, may have its next request in transit.
-constexpr Duration kMinIdleTimeAtStop = 500ms;
+constexpr std::size_t kRotatedSessionCount = 64;
 constexpr Duration kStopCheckInterval = 100ms;
 
 }  // namespace
@@ -18,11 +17,12 @@ void HttpServer::Session::close() {
 }
 
 HttpServer::HttpServer(Runtime& runtime, std::unique_ptr<Listener> listener, HttpHandler& handler,
-                       std::size_t max_connection_count)
+                       std::size_t max_connection_count, Duration min_idle_time)
     : runtime_(runtime),
       listener_(std::move(listener)),
       handler_(handler),
-      max_connection_count_(max_connection_count) {
+      max_connection_count_(max_connection_count),
+      min_idle_time_(min_idle_time) {
   accept_task_.spawn(accept_connections());
 }
 
@@ -53,7 +53,7 @@ void HttpServer::close_inactive_sessions(bool has_load_balancer) {
   const TimePoint now = runtime_.get_time();
   std::vector<Session*> sessions;
   for (Session& session : idle_sessions_) {
-    if (session.idle_start_time <= now - kMinIdleTimeAtStop &&
+    if (session.idle_start_time <= now - kMinIdleTime &&
         !session.connection.has_partial_request() &&
         !(has_load_balancer && session.connection.try_end_output()))
       sessions.push_back(&session);
@@ -71,19 +71,25 @@ Task<> HttpServer::accept_connections() {
     }
     while (connection_count_ >= max_connection_count_) {
       close_replaceable_session();
-      co_await session_changed_.wait_until(runtime_, runtime_.get_time() + 1s);
+      co_await session_changed_.wait_until(runtime_, runtime_.get_time() + kMinIdleTime / 4);
     }
     session_tasks_.spawn(run_session(std::move(*stream)));
   }
 }
 
 void HttpServer::close_replaceable_session() {
+  const TimePoint max_idle_start_time = runtime_.get_time() - min_idle_time_;
+  if (!idle_sessions_.empty() && idle_sessions_.front().idle_start_time <= max_idle_start_time)
+    return idle_sessions_.front().close();
+  for (Session& session : busy_sessions_) {
+    if (!session.connection.is_processing_request()) return session.close();
+  }
+  // All are active. Closing one would fail its next request, and its client would replace another.
   for (UnlinkingList<Session>* sessions : {&idle_sessions_, &busy_sessions_}) {
-    for (Session& session : *sessions) {
-      if (session.connection.is_processing_request()) continue;
-      session.close();
-      return;
-    }
+    std::size_t count = 0;
+    for (auto session = sessions->rbegin();
+         session != sessions->rend() && count < kRotatedSessionCount; ++session, ++count)
+      session->connection.disable_keep_alive();
   }
 }
 

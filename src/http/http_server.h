@@ -7,12 +7,17 @@ namespace dodeca {
 
 // Accepts HTTP connections. At `max_connection_count`, a new connection replaces the one that has
 // waited longest for a request, or else one whose request was rejected, so that clients without a
-// key cannot hold the connections. It waits if all of them process a request.
+// key cannot hold the connections. It waits if all of them are active, and makes the next response
+// of some their last.
 class HttpServer {
  public:
-  // `runtime` and `handler` must outlive the server.
+  // A client that has just connected, or just got a response, may have its next request in transit.
+  static constexpr Duration kMinIdleTime = 500ms;
+
+  // `runtime` and `handler` must outlive the server. An idle connection is replaced only after
+  // `min_idle_time`.
   HttpServer(Runtime& runtime, std::unique_ptr<Listener> listener, HttpHandler& handler,
-             std::size_t max_connection_count);
+             std::size_t max_connection_count, Duration min_idle_time = kMinIdleTime);
 
   std::size_t get_connection_count() const { return connection_count_; }
   // Makes the next response of each open or later connection its last.
@@ -45,6 +50,7 @@ class HttpServer {
   std::unique_ptr<Listener> listener_;
   HttpHandler& handler_;
   std::size_t max_connection_count_;
+  Duration min_idle_time_;
   std::size_t connection_count_ = 0;
   bool is_keep_alive_enabled_ = true;
   UnlinkingList<Session> idle_sessions_;  // Oldest first.

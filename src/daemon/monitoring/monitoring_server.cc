@@ -147,7 +147,8 @@ MonitoringServer::MonitoringServer(Runtime& runtime, std::unique_ptr<Listener> l
                                    MonitoringOptions options)
     : options_(std::move(options)),
       start_time_(runtime.get_wall_time()),
-      server_(runtime, std::move(listener), *this, kMaxConnectionCount) {}
+      // Silent connections must not delay a health check.
+      server_(runtime, std::move(listener), *this, kMaxConnectionCount, /*min_idle_time=*/0s) {}
 
 Task<HttpResponse> MonitoringServer::handle_request(const HttpRequest& request,
                                                     HttpExchange& exchange) {

@@ -203,10 +203,15 @@ TEST_F(AdmissionTest, BodiesOfRefusedUploadsAreDiscardedAsBackgroundWork) {
   server_process_.resume();
   // Each iteration of the event loop takes 1 ns.
   simulator_.run_for(1ns);
+  server_process_.pause();
+  simulator_.run_for(10s);
+  server_process_.resume();
   const TimePoint start_time = simulator_.get_time();
   simulator_.run_task(server_process_,
                       server_process_.get_scheduler().wait_for_turn(WorkClass::kMaintenance, 1));
   EXPECT_GT(simulator_.get_time() - start_time, 2ns);
+  simulator_.run_for(1s);
+  EXPECT_GT(server_2_.get_connection_count(), 50) << "the wait for a turn counts as no timeout";
 }
 
 // The first upload stands for those to a placement group with three hung disks.

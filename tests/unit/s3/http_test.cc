@@ -131,6 +131,18 @@ TEST_F(HttpTest, RejectedBodyIsNeverParsedAsARequest) {
   EXPECT_EQ(get_content("a"), "content");
 }
 
+TEST_F(HttpTest, ActiveConnectionAtTheLimitEndsOnlyAfterAResponse) {
+  simulator_.run_for(1s);
+  std::vector<TestConnection> connections;
+  while (connections.size() <= kMaxConnectionCount) connections.push_back(open_connection());
+  simulator_.run_for(50ms);
+  for (TestConnection& connection : connections)
+    ASSERT_TRUE(connection.send_bytes(format_request({"GET", "/bucket"})));
+  EXPECT_EQ(connections.front().read_response().headers["connection"], "close");
+  for (std::size_t index = 1; index < connections.size(); ++index)
+    EXPECT_EQ(connections[index].read_response().status, 200);
+}
+
 TEST_F(HttpTest, ClosesIdleConnections) {
   TestConnection connection = open_connection();
   EXPECT_FALSE(connection.wait_for_close(kIdleTimeout - 1s));
