@@ -13,7 +13,8 @@ A write is refused if another one arrives 250 ms after it and still gets its tic
 The first fix alone left the other two refusals, and a read that only omits the refresh still waited 550 ms for its write-back.
 It also made a change that object lock refuses count as a later write, which a model-run review found; `IsNotRefusedAfterAChangeThatObjectLockHasRefused` shows that.
 
-**Test.** `ContendedKeyTest.RefusesNoRevisionBesideRemovalsOnSlowDisks`.
+**Test.** `ContendedKeyTest.RefusesNoRevisionBesideRemovalsOnSlowDisks`. On real processes, with that test's requests and a gateway that pauses for 350 ms about twice per second,
+25 of 120 tag changes got 503 before, and 0 of 104 afterwards. With syncs of 90 ms, it was 1 of 61 and 0 of 93, and the PUTs and removals were a quarter fewer.
 
 **Cost, counted.** One read round per revision or removal of a version, and two if it raises its ticket. A write that runs on slow disks now blocks its key for as long as it takes, not for 1 s.
 
