@@ -139,3 +139,8 @@ That failed 3 of 14 runs of the first test, which now starts the monitors before
 **Cost.** The first cold start on moved directories needs 10 owners of every group instead of 8 of one. A monitor replaces and syncs a small file after a new map, up to 4 times per second, on another thread.
 
 **Not detected.** A copied disk; a restoration of `raft.log` alone; an old directory that is renamed back; and restored followers whose leader is an equally old original.
+
+## A move under the old history
+
+A model-run reviewer let the old history move 5 slots of a group and save one write, and then followed the remedy. The group stayed at 503, also for older objects, in 2 of 2 runs, and so did the earlier build.
+The true owners have 7 pieces of that write, and the other 5 are in shards that the nodes now keep. No fix was attempted, and no test has this case. The manual names it, and `SHARDS_FORGOTTEN` no longer advises a declaration then.

@@ -44,8 +44,10 @@ constexpr HealthDefinition kDefinitions[] = {
     {kCertificateInvalid, "CERTIFICATE_INVALID", kCritical,
      "gateways whose certificate HTTPS clients refuse", kReplaceCertificate},
     {kShardsForgotten, "SHARDS_FORGOTTEN", kCritical,
-     "nodes that keep writes of slots which a monitor recovery has returned to former owners",
-     "stop those former owners, and for each of them run: dodeca node declare-lost NAME"},
+     "nodes that keep writes of slots which they owned under a map that the monitors lack",
+     "only after dodeca monitor recover, stop the present owners of those slots, and for each run: "
+     "dodeca node declare-lost NAME; after the deletion of a map.journal, declare none of them "
+     "lost"},
     {kMonitorDown, "MONITOR_DOWN", kWarning, "monitors outside the quorum",
      "restart them, or replace them with: dodeca monitor add, dodeca monitor remove"},
     {kMonitorSlow, "MONITOR_SLOW", kWarning, "monitors that are much slower than the others",
