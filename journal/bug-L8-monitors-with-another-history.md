@@ -143,4 +143,4 @@ That failed 3 of 14 runs of the first test, which now starts the monitors before
 ## A move under the old history
 
 A model-run reviewer let the old history move 5 slots of a group and save one write, and then followed the remedy. The group stayed at 503, also for older objects, in 2 of 2 runs, and so did the earlier build.
-The true owners have 7 pieces of that write, and the other 5 are in shards that the nodes now keep. No fix was attempted, and no test has this case. The manual names it, and `SHARDS_FORGOTTEN` no longer advises a declaration then.
+It needs no write: the drained owners have removed their shards, so the true owners have 7 pieces of each object, and the other 5 are in shards that the nodes now keep. No fix was attempted, and no test has this case. The manual names it, and `SHARDS_FORGOTTEN` no longer advises a declaration then.
