@@ -21,6 +21,8 @@ Each process keeps the receipt times of up to 4,096 maps, about one per second. 
 **Two faults of the first version,** found by a model-run review. A gateway refused slow PUTs of new keys in its first second, because it had no map of 1 s before them; the map of the checkpoint itself now suffices at the arrival.
 And the rule for suspended versioning refused every long UploadPartCopy on a busy cluster; it now covers only objects.
 
+A second review enabled the versioning during the pause, and the key appeared as a numbered version in 24 of 24 cases. The map does not date that change, so a gateway now notes when it last learned of one, for any bucket.
+
 **Tests.** `DoesNotUndoALaterDeletionThatIsCollectedAndForgotten` now raises the setting after the collection, and `DoesNotUndoAForgottenRemovalOfAnAbsentNullVersion` is new. Both fail without their rule. The two faults have the tests `NewGatewayWritesAnAbsentKey...` and `SuspendedVersioningRefusesNoPart...`.
 
 **Cost, counted.** No message. With suspended versioning, a write of an object gets 503 if 4 owners have restarted or have seen 65,000 other keys since its arrival.

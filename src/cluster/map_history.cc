@@ -32,6 +32,8 @@ bool affects_all_groups(const ClusterMap& map, const MapDelta& delta) {
 
 void MapHistory::publish_map(ClusterMap map, const BucketConfigurations& configurations) {
   if (map.epoch <= map_->epoch) return;
+  if (map_->epoch > 0 && map.versioned_buckets != map_->versioned_buckets)
+    versioning_change_time_ = runtime_.get_time();
   if (map.epoch == map_->epoch + 1) {
     const MapDelta delta = compute_map_delta(*map_, map);
     if (!delta.buckets.empty()) merge_configurations(configurations, map, configurations_);
@@ -104,6 +106,7 @@ Status MapHistory::apply_update(const MapUpdate& update) {
       DODECA_RETURN_IF_ERROR(check_seal(delta.epoch));
       DODECA_RETURN_IF_ERROR(check_segments(update.history_segments, get_map_identity(*map_)));
       has_bucket_changes |= !delta.buckets.empty();
+      if (!delta.versioned_buckets.empty()) versioning_change_time_ = runtime_.get_time();
       key_change_count_ += !delta.access_keys.empty();
       change.affects_all_groups |= affects_all_groups(*map_, delta);
       for (const auto& [group, group_delta] : delta.groups) change.changed_groups.push_back(group);

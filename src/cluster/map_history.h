@@ -55,6 +55,8 @@ class MapHistory {
 
   // Returns a time at which this process had a map of at least `epoch`, or TimePoint::max().
   TimePoint get_receipt_time(Epoch epoch) const;
+  // Returns when this process last learned that the versioning of any bucket has changed.
+  TimePoint get_versioning_change_time() const { return versioning_change_time_; }
   // Returns false if the epoch is still below `epoch` at `deadline`.
   Task<bool> wait_for_epoch(Epoch epoch, TimePoint deadline);
   Task<Result<MapUpdate>> serve_request(GetMapRequest request) {
@@ -79,7 +81,8 @@ class MapHistory {
   std::deque<Buffer> deltas_;  // The last one leads to map_.
   std::size_t delta_bytes_ = 0;
   std::map<Epoch, TimePoint> receipt_times_;  // Of the latest map, and of samples before it.
-  Buffer snapshot_;                           // map_, serialized on demand.
+  TimePoint versioning_change_time_ = TimePoint::min();
+  Buffer snapshot_;  // map_, serialized on demand.
   Epoch seal_epoch_ = 0;
   bool lacks_access_keys_ = false;
   std::uint64_t key_change_count_ = 0;

@@ -95,10 +95,12 @@ void QueueSummary::add_state(SlotIndex slot, const QueueState& state,
 }
 
 bool QueueSummary::may_have_forgotten_write(const std::optional<Tag>& highest_tag) const {
-  // With suspended versioning, the removal of an absent null version leaves no record.
+  // Unless versioning is enabled, the removal of an absent null version leaves no record.
   const BucketVersioning* versioning =
       object_bucket_ ? connection_.get_map()->find_versioning(*object_bucket_) : nullptr;
-  return (versioning != nullptr && !versioning->is_enabled) ||
+  const bool may_have_changed =
+      connection_.get_map_history().get_versioning_change_time() > arrival_time_;
+  return (versioning != nullptr && (!versioning->is_enabled || may_have_changed)) ||
          !is_version_older(highest_tag, kMaxDateError);
 }
 

@@ -534,13 +534,16 @@ TEST_F(DelayedWriteTest, SuspendedVersioningRefusesNoPartThatTheOwnersHaveForgot
 TEST_F(DelayedWriteTest, DoesNotUndoAForgottenRemovalOfAnAbsentNullVersion) {
   set_versioning(true);
   set_versioning(false);
-  target_.key = cluster_.make_key("absent");
-  receive_request();
-  cluster_.simulator.run_for(1s);
-  ASSERT_TRUE(remove_version(kNullVersionId));
-  restart_owners();
-  EXPECT_TRUE(has_error_code(run_delayed_write(Kind::kPut), ErrorCode::kSuperseded));
-  EXPECT_EQ(read_label(), "deleted");
+  for (const bool is_enabled_later : {false, true}) {
+    target_.key = cluster_.make_key(fmt::format("absent-{}", is_enabled_later));
+    receive_request();
+    cluster_.simulator.run_for(1s);
+    ASSERT_TRUE(remove_version(kNullVersionId));
+    if (is_enabled_later) set_versioning(true);
+    restart_owners();
+    EXPECT_TRUE(has_error_code(run_delayed_write(Kind::kPut), ErrorCode::kSuperseded));
+    EXPECT_EQ(read_label(), "deleted");
+  }
 }
 
 class ContendedKeyTest : public DelayedWriteTest {
