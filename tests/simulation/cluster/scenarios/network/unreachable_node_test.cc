@@ -4,6 +4,7 @@
 #include "cluster/node_watcher.h"
 #include "map/availability.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -165,6 +166,7 @@ TEST(GatewayReadinessTest, GatewaysThatCanOpenNoConnectionStayReadyAndRefuseALea
   EXPECT_TRUE(cluster.check_racks({"r07", "r08"}).refusal);
   EXPECT_FALSE(
       cluster.wait_until([&] { return !cluster.is_ready(0) || !cluster.is_ready(1); }, 15s));
+  EXPECT_KNOWN_BUG("O115", cluster.get_health_check("READS_AT_RISK").code.empty());
 }
 
 TEST(UnreachableNodeTest, RepeatedChecksOpenOneConnectionPerGatewayAndNode) {

@@ -7,6 +7,7 @@
 #include "record/tail_key.h"
 #include "record/version_history.h"
 #include "simulation/cluster/harness/scripted_cluster.h"
+#include "support/known_bug.h"
 
 namespace dodeca {
 namespace {
@@ -161,6 +162,14 @@ TEST_P(LostVersionChangeTest, LostVersionBlocksNoOtherChange) {
   EXPECT_TRUE(run_task(versions_.remove_version(lost_key_)));
   EXPECT_TRUE(has_error_code(cluster_.read_object(key_.name), ErrorCode::kNotFound));
   EXPECT_THAT(cluster_.run_audit().lost_keys, IsEmpty());
+}
+
+TEST_P(LostVersionChangeTest, AlertOutlastsAChangeOfTheVersion) {
+  const auto has_alert = [&] { return !cluster_.get_health_check("OBJECTS_LOST").code.empty(); };
+  ASSERT_TRUE(cluster_.wait_until(has_alert, 1min));
+  ASSERT_TRUE(set_label("noncurrent"));
+  EXPECT_KNOWN_BUG("O116", !cluster_.wait_until([&] { return !has_alert(); }, 20s));
+  EXPECT_TRUE(cluster_.wait_until(has_alert, 1min));
 }
 
 TEST_P(LostVersionChangeTest, ChangedVersionIsReadableWhenItsPiecesReturn) {
