@@ -70,3 +70,7 @@ In each, a PUT is acknowledged at second 2. At second 4, a new connection delive
 
 No durable state separates them, and no probe, because the client has left in both. The default stores the upload. That is a choice: it loses nothing in the left column, which is plain use, and needs a held connection, and in the first row also
 a wrong clock, to lose anything. Allowing for 15 minutes of skew would instead drop every such overwrite of a recent key, unseen by its client. With versioning, the PUT remains as a version.
+
+## A further cost
+
+After a gateway's pause of 2 s, a model-run review found 5 of 12 versioned keys without one of ffmpeg's earlier uploads, against none before held uploads were judged. Such an upload gets 503, which ffmpeg does not read. The last upload stayed in 24 of 24 cases.
