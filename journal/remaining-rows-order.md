@@ -11,4 +11,4 @@
 | L26: a page of uploads gets 507 if 5 owners have no space for a deletion | Not attempted |
 | L37: ListParts gets 503 with 8 or 9 owners during an interrupted completion | Not attempted |
 | A random simulation in which 16 writes of a key waited for 257 s under continuous faults, and then got 503 | Open: [H119](bug-H119-writes-of-a-key-wait-for-minutes.md) |
-| A model-run tester's random histories with killed gateways, in 2 of 8 runs | In the one that we read, an interrupted copy to the same key appeared as a noncurrent version, below a later PUT, after two listings had omitted it. Nothing was lost. By reading, a later ballot had finished its proposal. No fix was attempted, and the other history was not kept |
+| A model-run tester's random histories with killed gateways, in 2 of 8 runs | In the one that we read, an interrupted copy to the same key appeared as a noncurrent version, below a later PUT, after two listings had omitted it. Nothing was lost. By reading, a later ballot had finished its proposal. That led to [L138](bug-L138-failed-ballot-appears-late.md), and further runs to [L139](bug-L139-null-version-without-a-head.md) |
